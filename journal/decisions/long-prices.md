@@ -48,7 +48,7 @@ The second has a closed form.
 
 ## What no design can have
 
-**The cents of such a price.** A reactance is a double, and its last bit moves a price by about 10⁻¹⁶ times the factor of itself: 15 cents above. Ours is right to 10 digits there, and to 8 at a factor of 90,000.
+**The cents of such a price.** A reactance is a double, and its last bit moves a price by about 10⁻¹⁶ times the factor of itself: 15 cents above. Format 3's is right to 10 digits there, and to 8 at a factor of 90,000. Format 4's is [right to 13](../bugs/network/figures-beside-a-large-factor.md), for the doubles that it was given.
 `TestALongPriceIsRightToTenDigitsThoughOneBitOfAReactanceDecidesItsCents` has it. No offer is near such a price, so that moves no output at its bus.
 
 **0.01 MW of an overload beyond 10¹¹ MW.** No lost branch may carry over 2 × 10⁸ MW, so that takes a factor of 500 or more, and the last bit then moves it by 0.01 MW.
@@ -57,6 +57,6 @@ Such a pair still floods its region: `TestAPlainNeighbourThatOneRegionFloodsHasE
 ## What a liar might try
 
 - Bring a vast price to one bus of a neighbour, to widen that region's tolerances. They grew by 10⁻¹³ of its highest price. Beyond 10⁹ they now grow by 2 × 10⁻¹⁵ of it, and no price may pass 5 × 10¹².
-  So replicas that all lie can then misprice its offers by $0.02, or by $0.20 beside a factor of 10,000. It was $0.001.
+  So replicas that all lie can then misprice its offers by $0.02, or by $0.20 beside a factor of 10,000. It was $0.001, and format 4 bounds it at $0.004.
 - Overload a whole large pool by 16 outages. That is solved like a shortage, and has no bound of its own on time.
 - Have a neighbour's boundary priced at 10¹⁰. That is the market's optimum, and its settlement follows. A tuner could already have 5 × 10⁸.

@@ -23,6 +23,8 @@ type network struct {
 	// slack has, by island, the bus that takes up the watts by which that is out of balance. It is
 	// the first end of a tie, region by region, or else the last bus.
 	slack map[int]int
+	// resonates says that a capacitor carries many times what is sent between its ends.
+	resonates bool
 }
 
 // A star is a bus at the moment of its removal.
@@ -79,8 +81,13 @@ func assemble(regions []*grid.Region) *network {
 	for _, bus := range slices.Backward(append(ends, inner...)) {
 		n.slack[n.island[bus]] = bus
 	}
+	for i, b := range n.branches {
+		n.resonates = n.resonates || b.MWPerRad < 0 && between(30, math.Abs(n.factors(b)[i]), 1e13)
+	}
 	return n
 }
+
+func between(low, v, high float64) bool { return low < v && v < high }
 
 // reduce removes buses with few neighbours first, to keep the mesh small. It
 // puts off a bus whose positive and negative reactances nearly cancel.
@@ -179,11 +186,11 @@ func Flows(regions []*grid.Region, mw map[int]float64) map[int]float64 {
 
 // drive solves for some injections, and for each branch's weight times its push sent between its ends. It returns the
 // angles, and the flow that they drive through each branch. The angles at a closed breaker's ends differ only beyond
-// the sixteenth digit. So where there is one, it keeps many more digits, and solves again for what is left over.
+// the sixteenth digit, and a loop that resonates magnifies rounding. So where there is either, it keeps many more digits, and solves again for what is left over.
 func (n *network) drive(injection []float64, push func(grid.Branch) float64) (angle, flowMW []float64) {
 	const breakerMWPerRad, passes, bits = 1e7, 4, 200
 	flowMW = make([]float64, len(n.branches))
-	if !slices.ContainsFunc(n.branches, func(b grid.Branch) bool { return math.Abs(b.MWPerRad) > breakerMWPerRad }) {
+	if !n.resonates && !slices.ContainsFunc(n.branches, func(b grid.Branch) bool { return math.Abs(b.MWPerRad) > breakerMWPerRad }) {
 		injection = slices.Clone(injection)
 		for _, b := range n.branches {
 			injection[n.index[b.From]] += b.MWPerRad * push(b)

@@ -186,7 +186,13 @@ type Pulls struct {
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
-	floods := s.floods()
+	floods, lost := s.floods(), map[int]float64{}
+	pull := func(branch int, by float64) { // Kahan's sum, since hundreds of vast terms may all round the same way
+		before := pulls.shadow[branch]
+		by += lost[branch]
+		pulls.shadow[branch] += by
+		lost[branch] = by - (pulls.shadow[branch] - before)
+	}
 	count, err := s.eachOutage(regions, func(k loss, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(k.pickedUp(d.injections()))
 		magnified := s.magnified(k, n)
@@ -202,7 +208,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 			}
 			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
 				if shadow != 0 && !s.Unseen[b.ID] && !s.Unseen[k.ID] && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
-					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
+					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full: it would carry %g MW of %g", b.ID, k.ID, flowMW[b.ID], s.RatesMW[b.ID]+s.OverMW[b.ID])
 				}
 				shares := n.shares(b)
 				sums[b.ID], priced = sums[b.ID]+math.Abs(shadow), priced+1
@@ -213,7 +219,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 					}
 				}
 				for _, k := range k.opened {
-					pulls.shadow[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+					pull(k.ID, shadow*(shares[n.index[k.From]]-shares[n.index[k.To]]))
 				}
 			}
 		}

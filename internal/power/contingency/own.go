@@ -187,7 +187,21 @@ func (v *Survey) NearlyFull(f Flows, n Name) bool { return v.Loading(f, n) >= ne
 // Check sees that every line holds after the loss of any other line of the region, at the flows
 // of unrounded outputs. The tolerance is a multiple of what the seal allows.
 func (v *Survey) Check(f Flows, toleranceFactor float64) error {
-	return checkFindings(v.breaches(f, isScreened), toleranceFactor*signedMW)
+	findings := v.breaches(f, isScreened)
+	for i, found := range findings {
+		findings[i].BreachMW -= toleranceFactor * v.refinedMW(f, found.Name)
+	}
+	return checkFindings(findings, toleranceFactor*signedMW)
+}
+
+// refinedMW is that of a pair which the survey has found.
+func (v *Survey) refinedMW(f Flows, n Name) float64 {
+	l, _ := v.inside.line(n.Line)
+	k, inner := v.inside.line(n.Outage)
+	if !inner {
+		return 0
+	}
+	return refinedMW(v.inside.contingencies, v.factor(k, l), v.lane(k).blur(), f.MW[k])
 }
 
 // CheckRounded is Check for the outputs as they are published, and the outages that count as checked.
@@ -215,7 +229,7 @@ func (v *Survey) CheckExact(f Flows, toleranceFactor float64) error {
 			if lost := v.lane(k).branch; factor != 0 {
 				stated = lost.lodf(v.through(v.lines[l], lost) + v.inside.coupling(k, l))
 			}
-			toleranceMW = exactToleranceMW(factor, f.MW[l], f.MW[k]) + 2*math.Abs((stated-factor)*f.MW[k])
+			toleranceMW = exactToleranceMW(factor, f.MW[l], f.MW[k]) + 2*math.Abs((stated-factor)*f.MW[k]) + v.refinedMW(f, found.Name)
 		}
 		if !(found.BreachMW <= toleranceFactor*toleranceMW) {
 			return fmt.Errorf("branch %d is %.3g MW over its relaxed emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)

@@ -1,12 +1,31 @@
-# Flows and prices miss their tolerances beside a large factor (open)
+# Flows and prices miss their tolerances beside a large factor
 
-**How it showed.** Beside an N-1 factor of 1,000 to 100,000, flows missed by up to 0.04 MW and prices by $0.07. A price of $32 billion is out by $0.27, where one bit of a reactance is worth $0.15.
-Format 4 also guards against [an outage above 100,000](outage-beside-a-capacitor-not-guarded.md), where the misses grow with the factor. All these outages count as unchecked.
+**Open, and mended in part.**
+
+**How it showed.** Beside an N-1 factor of 9,000, a price of $32 billion was out by $0.27. At 90,000 one was out by $800. Beside factors of millions, flows missed by up to 0.4 MW.
 
 **Found by.** A reading of the journal and SECURITY.md against the promises.
 
-**Cause.** The factor magnifies the rounding of 64-bit arithmetic: see [long prices](../../decisions/long-prices.md).
+**Cause.** There were two, and the tests' judge added rounding of its own. It now keeps 200 bits near resonance.
 
-**Cure.** None has been tried. It would take wider arithmetic in the solve and in every check.
+| cause | fix, under format 4 |
+| --- | --- |
+| The factor came from the equivalents, and magnifies their rounding. | The central solve works out any factor over 100 from all the regions' lines, with 32 digits (`contingency/whole_grid.go`). A round of bids that prices one counts as a close call. |
+| A held line's limit rounds its flow to 0.06 W, if it has no rating. | Above a factor of 10,000 the central solve adds back what that lost. |
 
-**Test.** `TestALongPriceIsRightToTheCent` is expected to fail. `TestAnOutageThatMagnifiesOverAHundredThousandTimesIsGuardedAgainst` passes.
+That price of $32 billion is now right to the cent, and the miss of $800 is $0.012. Of 2,056 dispatches of small grids that were tuned to within 10⁻³ to 10⁻⁷ of resonance, 11 were wrong.
+The first fix left 8, and both leave 4, which are two grids whose outage is not guarded against. The same number of intervals fail as before.
+
+**Cost.** Such an interval discloses all data. Agents still have only the equivalents, so they allow such a pair the difference: 2 × 10⁻¹⁵ of its flow times the outage's gain, and above a factor of 5,000 also 0.24 W times the factor.
+
+**Test.** `TestALongPriceIsRightToTheCent`, `TestAPairWithAFactorOfMillionsIsRightBesideAHeldRegion`.
+
+## What is left
+
+**Named contingencies.** We built the same fix for them, and an honest region was then left out. Agents hold their shares to the bit, so that check needs a tolerance first. `TestALongPriceOfANamedContingencyIsRightToTheCent`
+
+**Prices of over 10¹¹.** We also built exact sums of the shadow prices, and the miss stayed at $0.011. So we take the rest to be the rounding of an equivalent of 600 lines.
+In rational arithmetic, the last bit of the capacitor moves that price by over $10. To refuse it would undo [another fix](held-row-prices-a-neighbour-out.md). `TestAPriceOfHundredsOfBillionsIsRightToTheCent`
+
+**A loop that cancels to eight digits.** Every party takes that outage for one with no power flow, since the equivalents cannot tell more. It is published as unchecked.
+The whole grid has the digits, but no agent could check them. A refusal was not built: the same test fails for [a line that is nearly a bridge](line-that-is-nearly-a-bridge.md), which any member can have. `TestAnOutageThatCancelsALoopToEightDigitsIsGuardedAgainst`

@@ -78,7 +78,7 @@ func Schedule(m *market.Problem, copies []*region.Copy, u *model.Update, k check
 	dense.InParallel(len(m.In), func(i int) {
 		in, own := &m.In[i], boundaries[m.In[i].Region]
 		if s := in.StandIn; s != nil {
-			errs[i] = cmp.Or(check.StandInWithin(s, own, k, boundaries), check.ExactStandIn(s, own, k, boundaries),
+			errs[i] = cmp.Or(check.StandInWithin(s, own, k, boundaries), check.ExactStandIn(s, own, m.Penalties, k, boundaries),
 				check.Connections(own, boundaries, m.Penalties, k), check.HeldReserves(s, own, in.Reserves, k))
 			return
 		}

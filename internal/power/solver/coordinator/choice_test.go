@@ -312,7 +312,7 @@ func (g *game) seal(u *model.Update) (err error) {
 	for i, in := range g.in {
 		if in.StandIn != nil {
 			err = errors.Join(err, check.StandInBorder(in.StandIn, boundaries[in.Region], boundaries))
-			err = errors.Join(err, check.ExactStandIn(in.StandIn, boundaries[in.Region], 1, boundaries))
+			err = errors.Join(err, check.ExactStandIn(in.StandIn, boundaries[in.Region], hard, 1, boundaries))
 			continue
 		}
 		err = errors.Join(err, g.regions[in.Region].Claim(g.round).ExactBorder(1, boundaries))

@@ -77,6 +77,9 @@ func (s *Solver) closeCall(m *market.Problem, u *model.Update, pairs []closePair
 		return false
 	}
 	sums, priced := pricedLimits(u)
+	if !m.Format3 && slices.ContainsFunc(sums, needsWholeGrid) {
+		return true
+	}
 	var unpriced []fullLimit
 	for _, pair := range pairs {
 		if pair.full && !priced[limitName(pair.Pair)] {
@@ -110,6 +113,12 @@ func (s *Solver) closeCall(m *market.Problem, u *model.Update, pairs []closePair
 	})
 	defer s.factors.Trim(len(m.Island))
 	return !clearing.Independent(m, p, rows, s.factors, marginMW)
+}
+
+// needsWholeGrid reports whether a sum has a factor for which only the central solve has the digits. Its price counts as a close call.
+func needsWholeGrid(s model.Sum) bool {
+	p, isPair := s.Pair()
+	return isPair && p.NeedsWholeGrid()
 }
 
 // limitName is one name for all the outages that share a relaxation because they hardly move a line. No price depends on which is named.

@@ -84,11 +84,11 @@ func TestAuditorsHoldAStandInToItsLastDigits(t *testing.T) {
 	boundMW := 100 + model.BranchRelaxationMW(7, 0)
 	s := &model.StandIn{Frozen: model.Frozen{Equivalent: e, InjectionsMW: []float64{0}}, LineLimits: []model.Limit{{Branch: 7, LowMW: -100 - boundMW, HighMW: 100 - boundMW}}}
 	b := &model.Boundary{Region: 1, Buses: e.Buses, Angles: []float64{0}, Prices: []float64{0}}
-	if err := check.ExactStandIn(s, b, 1, nil); err != nil {
+	if err := check.ExactStandIn(s, b, hard, 1, nil); err != nil {
 		t.Fatal(err)
 	}
 	s.LineLimits[0].HighMW -= 1e-7
-	if check.ExactStandIn(s, b, 1, nil) == nil {
+	if check.ExactStandIn(s, b, hard, 1, nil) == nil {
 		t.Error("a line may be a tenth of a watt over")
 	}
 }

@@ -14,10 +14,13 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// doubtLongPrices has prices judged to a share of the largest, if that is so large that a reactance's last bits decide its cents.
-func (iv *interval) doubtLongPrices(share float64) {
-	if largest := dense.Largest(slices.Collect(maps.Values(iv.dispatch.LMP))); largest > model.MaxPublishedPrice {
-		iv.dispatch.PriceDoubt = share * largest
+// doubtLongPrices has prices judged to 13 digits of the largest, if it has more than that before its cents. Format 3 has only eight.
+func (iv *interval) doubtLongPrices() {
+	switch largest := dense.Largest(slices.Collect(maps.Values(iv.dispatch.LMP))); {
+	case iv.leader.rules().Penalties.Format3 && largest > model.MaxPublishedPrice:
+		iv.dispatch.PriceDoubt = 1e-8 * largest
+	case largest > 1e11:
+		iv.dispatch.PriceDoubt = 5e-14 * largest
 	}
 }
 
@@ -31,7 +34,6 @@ func TestATunerCannotCostAPlainNeighbourTheOptimum(t *testing.T) {
 		iv := p.playUnjudged(t, data)
 		s := iv.security(data)
 		s.UnpricedMW = nil
-		iv.doubtLongPrices(1e-10)
 		if err := gridtest.CheckSecure(data, iv.dispatch, s); err != nil {
 			t.Error(err)
 		}

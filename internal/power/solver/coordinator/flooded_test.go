@@ -66,7 +66,7 @@ func (p *testPool) playFlooded(t *testing.T, data []*grid.Region) *interval {
 		t.Fatalf("left out: %v; unguarded lines: %d", iv.leftOut, len(s.Optional))
 	}
 	s.Flooded = iv.floodedBranches(judged)
-	iv.doubtLongPrices(1e-8)
+	iv.doubtLongPrices()
 	if err := gridtest.CheckSecure(judged, iv.dispatch, s); err != nil {
 		t.Error(err)
 	}
@@ -110,20 +110,25 @@ func (p *testPool) wantEveryPairPriced(t *testing.T, data []*grid.Region) {
 func floodsWhoeverIsAbsent(t *testing.T, factor float64, stuck bool) (count int) {
 	p := newTestPool().centrally()
 	for _, absent := range []map[int]bool{nil, {1: true}, {2: true}, {1: true, 2: true}} {
-		data := magnifying(factor)
-		data[0].Buses[1].LoadMW, data[1].Lines[0].ShiftMW = 0.001, 0.1
-		data[0].Lines[0].MWPerRad -= 1000
-		addRow(data[0], 1, 2, 0)
-		if stuck {
-			data[0].Gens = data[0].Gens[:1]
-			data[1].Lines[1].ShiftMW, data[1].Lines[1].EmergencyMW = 0.15, factor
-		}
+		data := besideARow(factor, stuck)
 		p.absent = absent
 		if p.floods(t, 1, data) {
 			count++
 		}
 	}
 	return count
+}
+
+func besideARow(factor float64, stuck bool) []*grid.Region {
+	data := magnifying(factor)
+	data[0].Buses[1].LoadMW, data[1].Lines[0].ShiftMW = 0.001, 0.1
+	data[0].Lines[0].MWPerRad -= 1000
+	addRow(data[0], 1, 2, 0)
+	if stuck {
+		data[0].Gens = data[0].Gens[:1]
+		data[1].Lines[1].ShiftMW, data[1].Lines[1].EmergencyMW = 0.15, factor
+	}
+	return data
 }
 
 // What is left of the prices of the row's 599 lines that are all but full, times the factor, once failed the exact checks.

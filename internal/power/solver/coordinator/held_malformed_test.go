@@ -160,7 +160,7 @@ func TestAuditorsCheckAHeldRegionsTakeBack(t *testing.T) {
 	iv := heldAtItsLimit(t)
 	b := resend(t, iv.boundaries[2])
 	b.Back.Angles[0] += 1e-4
-	if check.ExactStandIn(iv.standIns[2], b, 1, iv.boundaries) == nil {
+	if check.ExactStandIn(iv.standIns[2], b, hard, 1, iv.boundaries) == nil {
 		t.Error("a take-back may leave the region out of balance")
 	}
 }

@@ -1,12 +1,24 @@
 package coordinator
 
 import (
+	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 func TestALongPriceIsRightToTheCent(t *testing.T) {
+	t.Parallel()
+	data := besideATuner()
+	capacitor := &data[0].Lines[0]
+	capacitor.ShiftMW = 2000
+	lmp := newTestPool().playUnjudged(t, data).dispatch.LMP
+	wantNear(t, "the fall in price", lmp[1]-lmp[2], exactFall(capacitor.MWPerRad), 0.01)
+}
+
+func TestALongPriceOfANamedContingencyIsRightToTheCent(t *testing.T) {
 	t.Parallel()
 	if openbug.Expect(t, `the fall in price is`) {
 		return
@@ -14,8 +26,50 @@ func TestALongPriceIsRightToTheCent(t *testing.T) {
 	data := besideATuner()
 	capacitor := &data[0].Lines[0]
 	capacitor.ShiftMW = 2000
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{{Name: "line", Branches: []int{4}}}}
+	}
 	lmp := newTestPool().playUnjudged(t, data).dispatch.LMP
 	wantNear(t, "the fall in price", lmp[1]-lmp[2], exactFall(capacitor.MWPerRad), 0.01)
+}
+
+// The factors of these grids are millions, and magnify their own rounding and that of a held line's flow.
+func TestAPairWithAFactorOfMillionsIsRightBesideAHeldRegion(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{500141, 500222, 500537, 500540} {
+		data, p := tunedGrid(seed, 1e-7, true), newTestPool()
+		p.solve(t, data)
+		p.absent = map[int]bool{data[len(data)-1].ID: true}
+		p.solve(t, data)
+	}
+}
+
+// The factor is 90,000, at which the last bit of the capacitor is worth over $10.
+func TestAPriceOfHundredsOfBillionsIsRightToTheCent(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `but the shadow prices make it (10\.0|9\.9)`) {
+		return
+	}
+	data := magnifying(90_000)
+	capacitor := &data[0].Lines[0]
+	if bit := exactFall(math.Nextafter(capacitor.MWPerRad, 0)) - exactFall(capacitor.MWPerRad); math.Abs(bit) < 10 {
+		t.Fatalf("the last bit is worth only $%g", bit)
+	}
+	data = besideARow(90_000, true)
+	p := newTestPool().centrally()
+	p.judge = func(regions []*grid.Region) { data = regions }
+	iv := p.playUnjudged(t, data)
+	if err := gridtest.CheckSecure(data, iv.dispatch, iv.security(data)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOutageThatCancelsALoopToEightDigitsIsGuardedAgainst(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `branch \d+ would carry`) {
+		return
+	}
+	newTestPool().solve(t, tunedGrid(500148, 1e-7, true))
 }
 
 // The loop does not cancel exactly at either reactance, so the outage leaves a power flow.

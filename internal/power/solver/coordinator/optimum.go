@@ -102,6 +102,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	found := slices.DeleteFunc(screener.Describe(names), screener.LetsGo)
 	m.Meter.Add(int64(len(found)), market.FoundPairNs)
 	m.Meter.Add(w.ownPairs()/int64(len(dense.Lanes{})), 2*market.MultiplicationNs) // a bound for each block
+	w.refine(found)
 	return found, nil
 }
 

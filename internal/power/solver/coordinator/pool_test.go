@@ -421,7 +421,7 @@ func (iv *interval) sign(in model.Input, data *grid.Region) error {
 		for _, c := range slices.Concat(own.Constraints(), priced.Constraints) {
 			iv.dispatch.Shadow[c.Branch] = c.Shadow
 		}
-		if err := check.ExactStandIn(in.StandIn, own, 1, iv.boundaries); err != nil {
+		if err := check.ExactStandIn(in.StandIn, own, hard, 1, iv.boundaries); err != nil {
 			return err
 		}
 		return errors.Join(check.StandInBorder(in.StandIn, own, iv.boundaries), check.StandIn(in.StandIn, own, iv.boundaries))

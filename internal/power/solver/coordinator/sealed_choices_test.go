@@ -41,9 +41,6 @@ func TestReplicasThatAllLieHaveNoChoiceOfPriceInACloseCall(t *testing.T) {
 // Region 2 has an island of its own, in which a unit of $30 sets the price. The replicas solve as if it asked for more.
 func TestReplicasThatAllLieMispriceNoOfferBesideAVastPrice(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `the island's price is 30\.01`) {
-		return
-	}
 	data := besideATuner()
 	data[0].Lines[0].ShiftMW = 2000
 	for _, r := range data {

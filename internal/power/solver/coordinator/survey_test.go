@@ -78,7 +78,7 @@ func TestSurveyOfTunedOutages(t *testing.T) {
 	if *tunedSeeds == 0 || !usualMethod.Bids {
 		t.Skip("it needs -tuned")
 	}
-	for _, share := range []float64{1e-3, 1e-5} {
+	for _, share := range []float64{1e-3, 1e-5, 1e-7} {
 		counts := map[string]int{}
 		for seed := 500_000 + uint64(1); seed <= 500_000+*tunedSeeds; seed++ {
 			data, p := tunedGrid(seed, share, true), newTestPool()

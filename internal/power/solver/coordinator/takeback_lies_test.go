@@ -221,9 +221,9 @@ func TestAnAuditorTurnsDownAFalseTakeBackOfAHeldRegion(t *testing.T) {
 		told := p.solve(t, data).boundaries
 		told[2] = resend(t, told[2])
 		c.spoil(told[2])
-		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], 1, told), c.want)
+		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], hard, 1, told), c.want)
 		keepWatts(told)
-		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], 1, told), "")
+		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], hard, 1, told), "")
 	}
 }
 
