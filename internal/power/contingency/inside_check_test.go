@@ -11,7 +11,7 @@ import (
 func TestUncheckedOutagesDoNotHideABreachAfterOneThatIsChecked(t *testing.T) {
 	g := &group{outages: []int{1, 2, 3}, bounds: []bound{boundOf(9000)}, kept: map[int]*dense.Lanes{0: {8000, 9000, 1}}}
 	g.once.Do(func() {})
-	in := &Inside{stub: make([]bool, 4), layout: func() *layout { return &layout{lines: []int{0}} }}
+	in := &Inside{stub: make([]bool, 4), layout: func() *layout { return &layout{lines: []int{0}, rows: []int{0}, group: make([]int, 4)} }}
 	v := &Survey{inside: in, groups: []*group{g}, outages: everyBranch}
 	for id := 1; id <= 4; id++ {
 		v.inside.lines, v.lines = append(v.inside.lines, grid.Branch{ID: id}), append(v.lines, &branch{id: id})
