@@ -27,9 +27,11 @@ func (t *Taker) findEvened() bool {
 		if len(objectors) == 0 || t.format3 {
 			return len(objectors) == 0
 		}
-		if cut := t.cutShort(far); len(cut) > 0 {
-			objectors = cut
-		} else if objectors = t.untiltPlain(t.levelFalls(far)); len(objectors) == 0 {
+		objectors = t.cutShort(far)
+		if len(objectors) == 0 {
+			objectors = t.untiltPlain(t.levelFalls(far))
+		}
+		if len(objectors) == 0 {
 			return true
 		}
 		if !t.passOver(objectors) {
