@@ -12,7 +12,11 @@ import (
 func RoundedOffMW(s *model.StandIn) map[int]float64 {
 	study, _ := Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties) // it was opened with that
 	n, restsMW := study.network, map[int]float64{}
-	angles := n.Vector(slices.Clone(s.BusMW))
+	busMW := slices.Clone(s.BusMW)
+	for at, mw := range s.Cuts {
+		busMW[at] += mw
+	}
+	angles := n.Vector(busMW)
 	n.Spread(angles, sparse.Vector{})
 	for _, g := range s.LineLimits {
 		l, _ := n.Line(g.Branch)
