@@ -126,6 +126,9 @@ func TestBoundaryValuesAreForOneEquivalentAndOneTakeBack(t *testing.T) {
 	if s.Back, s.Tallies = nil, make(Tallies, 1); b.Repeats(s) {
 		t.Error("they repeat a slice without its tallies")
 	}
+	if s.Tallies, s.Cuts = nil, (Cuts{1}); b.Repeats(s) {
+		t.Error("they repeat a slice without its cuts")
+	}
 }
 
 // The error says who is at fault, so a later complaint about the same tie must not replace the first.

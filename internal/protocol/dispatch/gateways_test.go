@@ -65,3 +65,18 @@ func TestALeaderHasNoSayInTheGatewaysOfAnUndispatchedRegion(t *testing.T) {
 	pooltest.WantError(t, checks(due), "is undispatched, and yet")
 	pooltest.WantError(t, checks(dispatch.Undispatched(1)), "is undispatched, and yet")
 }
+
+func TestAnAuditorAcceptsTheLoadOfAnUndispatchedRegionsGateways(t *testing.T) {
+	p := pooltest.SharingAnOutside()
+	r := p.Pool.Current()
+	s := r.UndispatchedStandIn(1)
+	zeros := make([]float64, len(s.Equivalent.Buses))
+	b, err := s.Boundary(&model.Slice{Angles: zeros, Prices: zeros, TieShadows: make([]float64, len(s.Equivalent.Ties)), Signals: model.Signals{SlopeScale: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	part := dispatch.UndispatchedUnder(r, 1).Priced(r, s, b)
+	holding, _ := dispatch.NewHolding(p.Pool, r, nil, []int{1})
+	held := dispatch.Held{StandIn: s.Frozen}
+	pooltest.Expect(t, "its part", pooltest.ErrorOf(held.Open(holding, &dispatch.Inclusion{Leaf: part.Leaf(), Boundary: *b})), "")
+}

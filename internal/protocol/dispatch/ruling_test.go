@@ -69,6 +69,12 @@ func TestAResultMustBeOnTheSchedulesThatWereRuled(t *testing.T) {
 		spoil(&rep.Result.StandIn.Trade)
 		pooltest.WantError(t, rep.Claim(r).Consistent(&r.Modelled(2).Outline), "schedules that were ruled")
 	}
+	twice := pooltest.Copy(run.Reports[1])
+	s := &twice.Result.StandIn
+	s.Trade.Networks = slices.Repeat(s.Trade.Networks, 2)
+	s.Ratings.Outside.Interchange = s.Trade.Figures()
+	twice.Values.Ratings.Outside, twice.Result.Boundary.Ratings.Outside = s.Ratings.Outside, s.Ratings.Outside
+	pooltest.WantError(t, twice.Claim(r).Consistent(&r.Modelled(2).Outline), "schedules that were ruled")
 	stranger := pooltest.Copy(run.Reports[3])
 	stranger.Values.Ratings.Outside.Interchange = []grid.Interchange{{Network: 11}}
 	pooltest.WantError(t, stranger.Fits(r, run.Equivalents[3]), "has enrolled no gateway")

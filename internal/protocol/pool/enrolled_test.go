@@ -64,6 +64,7 @@ func TestAnEnrolledStandInHasJustItsRegionsEquipment(t *testing.T) {
 		{"does not declare", func(e E) { e.Frozen.Wiring.Lines[0].MWPerRad = -100 }},
 		{"does not declare", func(e E) { e.Frozen.Wiring.Lines[0].ShiftMW = 1 }},
 		{"no links, reserves or losses", func(e E) { e.Frozen.Awards = model.Awards{{Gen: 1, Product: 1, MW: 5}} }},
+		{"enrolled no gateway", func(e E) { e.Frozen.Trade.Networks = []grid.Outside{{ID: 9}} }},
 		{"each generator", func(e E) { e.Units = nil }},
 		{"each generator", func(e E) { e.Units[0].MW = -1 }},
 		{"each generator", func(e E) { e.Units[0].MW = 101 }},

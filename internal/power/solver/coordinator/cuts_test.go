@@ -18,6 +18,11 @@ import (
 
 // lastRoundWithCuts plays a pool in which region 2 is held at a guess that puts 50 MW on a line of 10.
 func lastRoundWithCuts(t *testing.T, m grid.Market) (in []model.Input, u *model.Update) {
+	playWithCuts(t, m, func(_ int, inputs []model.Input, update *model.Update) { in, u = slices.Clone(inputs), update })
+	return in, u
+}
+
+func playWithCuts(t *testing.T, m grid.Market, keep func(int, []model.Input, *model.Update)) {
 	c := &grid.Case{BaseMVA: 100}
 	for bus, mw := range []float64{80, 100, 0} {
 		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus + 1, LoadMW: mw}})
@@ -41,12 +46,19 @@ func lastRoundWithCuts(t *testing.T, m grid.Market) (in []model.Input, u *model.
 	if err != nil {
 		t.Fatal(err)
 	}
-	keep := func(_ int, inputs []model.Input, update *model.Update) { in, u = slices.Clone(inputs), update }
 	data := []*grid.Region{regions[0].Under(m, nil), regions[1].Under(m, nil)}
 	if out := new(solve.Pool).Interval(t.Context(), data, solve.Options{Absent: map[int]*model.StandIn{2: s}, Alter: keep}); out.Refusal != nil {
 		t.Fatal(out.Refusal)
 	}
-	return in, u
+}
+
+func TestAWitnessGrantsACentralSolveThatOnlyCutsCallFor(t *testing.T) {
+	witness := coordinator.SolverUnder(grid.DefaultMarket())
+	playWithCuts(t, grid.DefaultMarket(), func(round int, in []model.Input, u *model.Update) {
+		if witness.Check(in, u) != check.Follows {
+			t.Errorf("round %d is not accepted", round)
+		}
+	})
 }
 
 func TestALeaderHasNoSayInTheCuts(t *testing.T) {
