@@ -19,7 +19,7 @@ var errOutside = errors.New("the figures for networks outside the pool are out o
 
 // validateFigures checks some interchange, and amounts that may be up to so large.
 func validateFigures(list []grid.Interchange, mostMW float64, mw ...float64) error {
-	insane := func(x grid.Interchange) bool { return x.Validate() != nil }
+	insane := func(x grid.Interchange) bool { return x.Network < 1 || x.Validate() != nil }
 	if slices.ContainsFunc(list, insane) || !dense.Within(mostMW, mw...) {
 		return errOutside
 	}
