@@ -12,6 +12,7 @@ import (
 type OutsideFigures struct {
 	Interchange []Interchange // by rising number
 	Ends        []LinkEnd     // of those links; only a region with a gateway states them
+	Followed    []Followed    // of those links, by the exports that no input has given
 	// LoopMW is what its gateways take, net, of the outside's own flow. Over all the holders that is 0.
 	LoopMW float64
 	// ReturnMW is what they take of the power that links to the outside bring, and that the ties must carry
@@ -22,13 +23,43 @@ type OutsideFigures struct {
 // A LinkEnd names the region that a link joins to an outside network.
 type LinkEnd struct{ Link, Region int }
 
+// A Followed link adds to a network's export PerMW for each MW that it carries, and FixedMW if it carries any.
+type Followed struct {
+	Network, Link  int
+	PerMW, FixedMW float64
+}
+
+func (l Followed) exportMW(carriedMW float64) float64 {
+	if carriedMW == 0 {
+		return 0
+	}
+	return float64(l.PerMW*carriedMW) + l.FixedMW
+}
+
+// exportsOn returns the networks' figures as the region would have stated them, had it known what the links are ruled to carry.
+func (f OutsideFigures) exportsOn(carriedMW map[int]float64) (list []Interchange) {
+	statedMW, movedMW := map[int]float64{}, map[int]float64{}
+	for _, x := range f.Interchange {
+		statedMW[x.Network] = x.ExportMW
+	}
+	for _, l := range f.Followed {
+		movedMW[l.Network] += l.exportMW(carriedMW[LinkFigures+l.Link]) - l.exportMW(statedMW[LinkFigures+l.Link])
+	}
+	for _, x := range f.Interchange {
+		if !x.IsLink() {
+			list = append(list, Interchange{x.Network, min(max(x.ExportMW+movedMW[x.Network], -MaxMW), MaxMW)})
+		}
+	}
+	return list
+}
+
 // OfAHolder reports whether the figures are those of a region with a gateway, and not just a link's end.
 func (f OutsideFigures) OfAHolder() bool { return len(f.Interchange) > 0 && !f.Interchange[0].IsLink() }
 
 // Equal reports whether two sets of figures are the same.
 func (f OutsideFigures) Equal(other OutsideFigures) bool {
 	sameFlows := f.LoopMW == other.LoopMW && f.ReturnMW == other.ReturnMW && f.AllReturnMW == other.AllReturnMW
-	return sameFlows && slices.Equal(f.Interchange, other.Interchange) && slices.Equal(f.Ends, other.Ends)
+	return sameFlows && slices.Equal(f.Interchange, other.Interchange) && slices.Equal(f.Ends, other.Ends) && slices.Equal(f.Followed, other.Followed)
 }
 
 // IsZero reports whether there are no figures.

@@ -69,6 +69,7 @@ func Rule(regions []Holder) map[int]Ruling {
 		}
 	}
 	rulings := map[int]Ruling{}
+	carriedMW, voters := ruleOnLinks(regions)
 	for _, first := range slices.Sorted(maps.Keys(partners)) {
 		if _, done := rulings[first]; done {
 			continue
@@ -77,17 +78,27 @@ func Rule(regions []Holder) map[int]Ruling {
 		for _, region := range slices.Sorted(maps.Keys(reachable([]int{first}, partners))) {
 			group = append(group, holders[region])
 		}
-		group.rule(rulings)
+		group.rule(rulings, carriedMW)
 	}
-	ruleOnLinks(regions, rulings)
+	for _, h := range regions {
+		if len(partners[h.Region]) == 0 && len(h.Stated.Followed) > 0 {
+			rulings[h.Region] = Ruling{Terms: Terms{Interchange: h.overruled(holderGroup{h}.exports(carriedMW))}}
+		}
+	}
+	for _, h := range voters {
+		if list, r := h.overruled(carriedMW), rulings[h.Region]; len(list) > 0 {
+			r.Interchange = append(r.Interchange, list...)
+			rulings[h.Region] = r
+		}
+	}
 	return rulings
 }
 
 // A holderGroup has the holders of one equivalent, ascending.
 type holderGroup []Holder
 
-func (g holderGroup) rule(rulings map[int]Ruling) {
-	exportMW, firm := g.exports(), g.firmFlows()
+func (g holderGroup) rule(rulings map[int]Ruling, carriedMW map[int]float64) {
+	exportMW, firm := g.exports(carriedMW), g.firmFlows()
 	tiesMW := g.route(balanced(g.list(func(f OutsideFigures) float64 { return f.LoopMW })))
 	for i, h := range g {
 		rulings[h.Region] = Ruling{Terms{h.overruled(exportMW), firm[i]}, tiesMW[i]}

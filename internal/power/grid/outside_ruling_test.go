@@ -104,3 +104,30 @@ func TestOnlyTheEndThatAllHoldersNameHasASayInALink(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportThatNobodyGaveFollowsItsLinkWhileAHolderIsAbsent(t *testing.T) {
+	trade := func(side int, mw float64, scheduled bool) Trade {
+		l := OutsideLink{Link: Link{LinkOutline: LinkOutline{ID: 1, FromRegion: 9 - 4*side, ToRegion: 5 + 4*side, Loss0MW: 2, Loss1: 0.25}}}
+		l.InService, l.MinMW, l.MaxMW, l.Ends[side].Network = mw != 0, mw, mw, 9
+		links := []OutsideLink{l}
+		return Trade{Links: links, Networks: []Outside{{ID: 9, ExportMW: 7 + exportOverLinksMW(links, 9), Scheduled: scheduled}}}
+	}
+	for side := range 2 {
+		for _, c := range []struct {
+			holders   int
+			mw        float64
+			scheduled bool
+		}{{1, 0, false}, {1, 40, false}, {2, 200, false}, {1, 0, true}} {
+			was, is := trade(side, 100, c.scheduled), trade(side, c.mw, c.scheduled)
+			holders := holdersInARow([]OutsideFigures{was.Stated(), is.Stated()}[:c.holders]...)
+			holders[0].Absent = true
+			if c.scheduled {
+				is.Networks = was.Networks
+			}
+			ruling := Rule(append(holders, Holder{Region: 5, Stated: Trade{Links: is.Links}.Stated()}))[1]
+			if got := was.On(ruling.Interchange).Figures(); !slices.Equal(got, is.Figures()) {
+				t.Errorf("with %+v at end %d, it is held on %v, want %v", c, side, got, is.Figures())
+			}
+		}
+	}
+}

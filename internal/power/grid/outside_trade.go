@@ -47,6 +47,20 @@ func (t Trade) Stated() OutsideFigures {
 			if len(t.Networks) > 0 && l.Ends[side].Network == 0 && l.Ends[1-side].Network != 0 {
 				f.Ends = append(f.Ends, LinkEnd{l.ID, region})
 			}
+			if o := find(t.Networks, l.Ends[side].Network); o != nil && !o.Scheduled {
+				f.Followed = append(f.Followed, l.followedAt(side))
+			}
+		}
+	}
+	return f
+}
+
+func (l *OutsideLink) followedAt(side int) Followed {
+	f := Followed{Network: l.Ends[side].Network, Link: l.ID, PerMW: 1}
+	if side == 1 {
+		f.PerMW = l.Loss1 - 1
+		if !l.InService || l.HeldMW() != 0 { // or else it has that loss whatever is ruled
+			f.FixedMW = l.Loss0MW
 		}
 	}
 	return f

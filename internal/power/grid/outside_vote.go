@@ -61,27 +61,24 @@ func median(mw []float64) float64 {
 	return slices.MinFunc(mw[(len(mw)-1)/2:len(mw)/2+1], func(a, b float64) int { return cmp.Compare(math.Abs(a), math.Abs(b)) })
 }
 
-// exports returns that of each of the group's networks.
-func (g holderGroup) exports() map[int]float64 {
+// exports returns that of each of the group's networks, beside links that carry so much.
+func (g holderGroup) exports(carriedMW map[int]float64) map[int]float64 {
 	all := ballots{}
 	for _, h := range g {
-		for _, x := range h.Stated.Interchange {
-			if !x.IsLink() {
-				all.cast(h, x, false)
-			}
+		for _, x := range h.Stated.exportsOn(carriedMW) {
+			all.cast(h, x, false)
 		}
 	}
 	return all.results()
 }
 
-// ruleOnLinks adds what each link to the outside carries to the rulings of those who have a say in it.
+// ruleOnLinks returns what each link to the outside carries, and those who have a say in that, with just their figures for it.
 // Every holder in the pool has. So has another member, if all the holders name it as an end.
-func ruleOnLinks(regions []Holder, rulings map[int]Ruling) {
+func ruleOnLinks(regions []Holder) (carriedMW map[int]float64, voters []Holder) {
 	holders := slices.DeleteFunc(slices.Clone(regions), func(h Holder) bool { return !h.Stated.OfAHolder() })
 	if len(holders) == 0 {
-		return
+		return nil, nil
 	}
-	var voters []Holder
 	all := ballots{}
 	for _, h := range regions {
 		isHolder := h.Stated.OfAHolder()
@@ -96,11 +93,5 @@ func ruleOnLinks(regions []Holder, rulings map[int]Ruling) {
 		}
 		voters = append(voters, h)
 	}
-	carriedMW := all.results()
-	for _, h := range voters {
-		if list, r := h.overruled(carriedMW), rulings[h.Region]; len(list) > 0 {
-			r.Interchange = append(r.Interchange, list...)
-			rulings[h.Region] = r
-		}
-	}
+	return all.results(), voters
 }

@@ -27,7 +27,11 @@ func validateFigures(list []grid.Interchange, mostMW float64, mw ...float64) err
 }
 
 func validateOutside(f grid.OutsideFigures) error {
-	return validateFigures(f.Interchange, grid.MaxMW, f.LoopMW, f.ReturnMW, f.AllReturnMW)
+	mw := []float64{f.LoopMW, f.ReturnMW, f.AllReturnMW}
+	for _, l := range f.Followed {
+		mw = append(mw, l.PerMW, l.FixedMW)
+	}
+	return validateFigures(f.Interchange, grid.MaxMW, mw...)
 }
 
 // validateRuling checks that of a region with so many ties. Its amounts are sums over all the holders.
@@ -56,6 +60,12 @@ func codeOutside(c *wire.Coder, f *grid.OutsideFigures) {
 		wire.Each(c, &f.Ends, grid.MaxInterchange, func(c *wire.Coder, e *grid.LinkEnd) {
 			wire.Uint(c, &e.Link)
 			wire.Uint(c, &e.Region)
+		})
+		wire.Each(c, &f.Followed, 2*grid.MaxInterchange, func(c *wire.Coder, l *grid.Followed) {
+			wire.Uint(c, &l.Network)
+			wire.Uint(c, &l.Link)
+			c.Float(&l.PerMW)
+			codeMostlyZero(c, &l.FixedMW)
 		})
 	})
 }
@@ -100,6 +110,7 @@ func codeTrade(c *wire.Coder, networks *[]grid.Outside, links *[]grid.OutsideLin
 	wire.Each(c, networks, grid.MaxInterchange, func(c *wire.Coder, o *grid.Outside) {
 		wire.Uint(c, &o.ID)
 		c.Float(&o.ExportMW)
+		c.Flags(&o.Scheduled)
 		codeShares(c, &o.Gateways)
 	})
 	wire.Each(c, links, grid.MaxInterchange, func(c *wire.Coder, l *grid.OutsideLink) {

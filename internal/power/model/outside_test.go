@@ -8,7 +8,8 @@ import (
 
 func TestNoFigureForAnOutsideNetworkIsOutOfRange(t *testing.T) {
 	vast := []grid.Interchange{{Network: 1, ExportMW: 2 * grid.MaxMW}}
-	for _, f := range []grid.OutsideFigures{{}, {Interchange: vast}, {LoopMW: 1e300}, {ReturnMW: 1e300}, {AllReturnMW: -1e300}} {
+	for _, f := range []grid.OutsideFigures{{}, {Interchange: vast}, {LoopMW: 1e300}, {ReturnMW: 1e300}, {AllReturnMW: -1e300},
+		{Followed: []grid.Followed{{PerMW: 1e300}}}, {Followed: []grid.Followed{{FixedMW: 1e300}}}} {
 		if err := (&Ratings{Outside: f}).Validate(nil); (err == nil) != f.IsZero() {
 			t.Errorf("%v: %v", f, err)
 		}

@@ -15,6 +15,10 @@ Now a stand-in keeps its shares, and whoever uses it first moves it to the rulin
 What was cut of a schedule shrinks with it, or the held cut would become power that nobody makes: `TestAHeldCutOfAScheduleGoesWithThatSchedule`.
 A link's end is in that link's ruling if every holder names it. It can shrink the link, as an end of a link in the pool can.
 
+A test on real processes found that this first moved the link and kept the network's export, which counts the link too. So a tripped link's 100 MW appeared on an absent holder's ties.
+A holder now states which links its exports follow, and `Rule` moves each such figure to the ruled links before the vote. A liar could have stated the result anyway.
+See `TestAnExportThatNobodyGaveFollowsItsLinkWhileAHolderIsAbsent`.
+
 | option for an absent holder | why not, or why |
 | --- | --- |
 | **Move the stand-in's injections with the ruling** | A held injection does not give way, so no figure may be one member's word: the schedule is never larger than two members gave. |
@@ -24,6 +28,10 @@ A link's end is in that link's ruling if every holder names it. It can shrink th
 
 **Still open.** If just one holder is present, and its figure is larger than any absent one's, all are dispatched on the smaller. The pool gets the same reports whether that figure is true or false, and it is the absent holder that would pay.
 So it cannot both follow every true one, and keep one member from moving money. The dispatch is right for one grid, and the operator is told.
+
+To see that, let both holders last give 50 MW, and the one that is present now give 900. In one world the schedule has risen, and in another it lies. The outside signs nothing, so every message is the same, and so is the ruling.
+In the first world only 900 is right. In the second, 900 puts the absent holder's share of 850 MW that do not exist on its gateways. A held injection does not give way, so the liar picks the sign, trades against it, and the absent one settles that.
+Today it can put no more than 50 MW there either way, with the other present or absent: `TestNoOneRegionCanPutALargerScheduleOnAnothersGateways`. So the cure needs a new input, such as a schedule that the outside signs, or a range that each holder signs ahead.
 
 A stand-in that was signed or enrolled before format 4 has no shares, and is not moved. Nor is one whose shares add up to over 10 in size, or that could not then be held safely, since a liar could otherwise stop the pool with it.
 
