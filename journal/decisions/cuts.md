@@ -40,3 +40,10 @@ Every one of those 147 refusals is refused with the region's ties open too, as f
 - Under hard limits the rounds first run their course, up to 62 of them from cold, since only the central solve may refuse.
 - A unit that is moved is listed as a held surplus at one bus and a held shortage at another, at a price of 0. That publishes up to the whole of such a bus's enrolled injection.
 - Auditors see that cuts are within the enrolled capacities, and only witnesses that they were needed. So replicas that all lie can choose them, though not unlisted.
+
+## Signed stand-ins
+
+A signed stand-in gives way only after an amendment that may have stranded it. A test on real processes found two that this missed, each of which had every interval refused.
+
+- Under limits that were already hard, the absent region retired a line, or more contingencies were guarded. Those count now, as does a neighbour's new enrolment: `TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits`. A change in a farther region does not, like an outage there.
+- The region had signed a shortage, whose price the amendment took away. The refit now puts that load back, and what cannot be served is a cut: `TestAHeldShortageStopsNoPoolWhoseLimitsTurnHard`.

@@ -89,7 +89,7 @@ func (c *Case) refitted(part *dispatch.Part, left *model.StandIn) (_ *model.Stan
 	return left, err
 }
 
-// refit fits the stand-in that some dispatch left to a later roster. last is nil for an undispatched region.
+// refit fits the part and the stand-in that some dispatch left to a later roster. last is nil for an undispatched region.
 func (c *Case) refit(roster *pool.Roster, last *dispatch.Head, part *dispatch.Part, left *model.StandIn) (*model.StandIn, error) {
 	g, err := dispatch.NewHolding(c.pool, roster, last, []int{part.Region})
 	if err != nil {
@@ -106,9 +106,10 @@ func (c *Case) refit(roster *pool.Roster, last *dispatch.Head, part *dispatch.Pa
 		return nil, errors.New("the stand-in that it enrolled is needed: give that enrolment's file, " +
 			"and the one before it if it changed its equipment while it was absent, or a replica's folder, beside the exports")
 	}
-	_, f, err := g.Refit(*part, basis)
+	next, f, err := g.Refit(*part, basis)
 	if err != nil {
 		return nil, err
 	}
+	*part = next
 	return dispatch.OpenStandIn(roster, part.Region, f)
 }

@@ -25,7 +25,7 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 	if err != nil {
 		return nil, err
 	}
-	return c.refitted(part, standIn)
+	return c.refitted(&left, standIn)
 }
 
 // asLeft puts a held region's part back on the outside's schedules of its last bid, if its losses are to be

@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // dearUnitBehindAWeakLine gives region 2 one that no dispatch would run, and that its enrolled stand-in runs at about 21 MW.
@@ -119,4 +120,46 @@ func TestAnAbsentRegionWhoseOnlyNeighbourLeavesStopsNoPoolWithHardLimits(t *test
 	if cut := o.Parts[len(o.Parts)-1].Curtailed; len(cut) != 1 || math.Abs(cut[0].MW-30) > 0.001 {
 		t.Errorf("its import of 30 MW is listed as %v", cut)
 	}
+}
+
+// withASpur has a load of 60 MW in region 2, behind so many lines of 50 MW.
+func withASpur(lines func(interval uint64) int) func(uint64, *grid.Case, map[int]int) {
+	return func(interval uint64, c *grid.Case, regionOf map[int]int) {
+		c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16, LoadMW: 60}}), 2
+		if interval > 4 { // the region is back, and must bid what can be served
+			c.Buses[len(c.Buses)-1].LoadMW = 40
+		}
+		for range lines(interval) {
+			addBranch(c, 16, 5)
+			c.Branches[len(c.Branches)-1].LimitMW = 50
+		}
+	}
+}
+
+func wantTheSpurCut(t *testing.T, s Scenario) {
+	part := play(t, s, covered(2, 1, 1, 1)).Intervals[4].Outcome.Parts[1]
+	// Its export may not grow, so a unit gives way too.
+	if cut := part.Curtailed; len(cut) != 2 || cut[1].Bus != 16 || math.Abs(cut[1].MW-10) > 0.01 || len(part.Outputs.Shortages) > 0 {
+		t.Errorf("the 10 MW that cannot be served are listed as %v and %v", cut, part.Outputs.Shortages)
+	}
+}
+
+func TestAHeldShortageStopsNoPoolWhoseLimitsTurnHard(t *testing.T) {
+	t.Parallel()
+	wantTheSpurCut(t, chorded(grid.DefaultMarket(), withASpur(func(uint64) int { return 1 }), in(2, 2, Cut(Both)), in(3, 1, NewMarket(grid.Market{}))))
+}
+
+func TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits(t *testing.T) {
+	t.Parallel()
+	lines := func(interval uint64) int {
+		if interval >= 3 {
+			return 1
+		}
+		return 2
+	}
+	retires := Harm{"retires a line", func(w *world, _ *node) func() {
+		w.amend(&pool.Amendment{Reason: "one line less", Enrol: []*pool.Member{w.enrolment(w.agents[1], 3)}})
+		return func() {}
+	}}
+	wantTheSpurCut(t, chorded(grid.Market{}, withASpur(lines), in(2, 2, Cut(Both)), in(3, 1, retires)))
 }

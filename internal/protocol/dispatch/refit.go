@@ -76,18 +76,28 @@ func (g *Holding) outdates(region int) bool {
 }
 
 // strands reports whether amendments may have left no dispatch that can hold a region as it signed: they have
-// made some limit hard, or some is hard and a neighbour has left.
+// made some limit hard, or some is hard and they have changed the grid or what is guarded.
 func (g *Holding) strands(region int) bool {
 	hard := func(m grid.Market) []bool {
 		return []bool{m.ShortagePrice == 0, m.SurplusPrice == 0, m.LinePriceCap == 0, m.Contingencies.On() && m.ContingencyPriceCap == 0}
 	}
-	was, deserted := hard(g.then.Settings.Market), losesNeighbour(g.then, g.now, pool.Agent(region))
+	was, changed := hard(g.then.Settings.Market), g.changesLimits(region)
 	for kind, is := range hard(g.now.Settings.Market) {
-		if is && (deserted || !was[kind]) {
+		if is && (changed || !was[kind]) {
 			return true
 		}
 	}
 	return false
+}
+
+// changesLimits reports whether a region's injections meet other limits than before, or reach them by other paths.
+func (g *Holding) changesLimits(region int) bool {
+	was, is := g.then.Settings.Market, g.now.Settings.Market
+	rebuilt := func(near int) bool { return g.then.Member(pool.Agent(near)) != nil && g.enrolsAnew(near) }
+	return losesNeighbour(g.then, g.now, pool.Agent(region)) ||
+		rebuilt(region) || slices.ContainsFunc(g.then.Member(pool.Agent(region)).Neighbours(), rebuilt) ||
+		!was.Contingencies.Equal(is.Contingencies) ||
+		!slices.EqualFunc(was.Interfaces, is.Interfaces, grid.Interface.Equal)
 }
 
 func losesNeighbour(then, now *pool.Roster, agent pool.Party) bool {
@@ -166,6 +176,12 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 		return kept, nil, err
 	}
 	r.GivesWay = r.GivesWay || g.strands(kept.Region)
+	if g.now.Settings.Market.ShortagePrice == 0 {
+		r.takeBack(&kept.Outputs.Shortages, 1)
+	}
+	if g.now.Settings.Market.SurplusPrice == 0 {
+		r.takeBack(&kept.Outputs.Surpluses, -1)
+	}
 	r.takeEquipment(g.then)
 	if g.enrolsAnew(kept.Region) {
 		r.TakeChanges(g.earlier(kept.Region, b), r.enrolled)
@@ -229,6 +245,27 @@ type refit struct {
 
 func (r *refit) territory() *pool.Territory {
 	return &r.now.Member(pool.Agent(r.Equipment.ID)).Territory
+}
+
+// takeBack puts shortages, or with a sign of -1 surpluses, back on their buses. What the pool still cannot bear is then listed as a cut.
+func (r *refit) takeBack(list *[]model.Unbalance, sign float64) {
+	byBus := map[int]float64{}
+	for _, v := range *list {
+		byBus[v.Bus] = sign * v.MW
+	}
+	var rest []grid.Load
+	for _, l := range r.Trade.Unserved { // these are as signed, like the injections, whatever has been ruled since
+		if sign*l.MW > 0 {
+			byBus[l.Bus] = l.MW
+		} else {
+			rest = append(rest, l)
+		}
+	}
+	for id, bus := range r.Buses {
+		bus.NetMW -= byBus[id]
+		r.Buses[id] = bus
+	}
+	*list, r.Trade.Unserved = nil, rest
 }
 
 // takeEquipment adds what the region has enrolled since it signed, and drops the branches that it has given up.

@@ -24,6 +24,8 @@ An undispatched region's part was repeated from the last dispatch. It is now mad
 
 **What is left.** An enrolment from format 2 has no such loads. Intervals are still refused while its member is undispatched, until it has enrolled again, since no right dispatch can be made without them. The changelog has that step.
 By reading, its neighbours cannot declare its ties open instead. The equivalent branches stay closed, and the other holders' loop flow would have nowhere to go.
+Its gateways are buses of the outside, so they stay joined to the others' whatever is switched. Their loads and the branches among them set the flows on the other holders' ties, and no such roster has those.
+A right dispatch would exist if every other holder opened its own ties to the outside too. That case is still refused.
 From format 4 on that takes an absence since the step to format 3, or through an amendment that brings in N-1 or the loss of a unit. Other amendments leave it held: `TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2`.
 
 **Test.** `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` and `TestHoldersOfGatewaysJoinOneAfterAnother` play hard limits, penalty prices, and N-1 with an interface, and the referee judges each dispatch.

@@ -10,14 +10,20 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// mayBeCut reports whether an absent region has no set points, or has them from a pool that had other neighbours or fewer hard limits.
+// mayBeCut reports whether an absent region has no set points, or has them from a pool that had another grid around it, other contingencies or interfaces, or fewer hard limits.
 func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
 	if roster.Format < 4 || p.Covered == 0 {
 		return roster.Format >= 4 && !roster.DeclaresTiesOpen(p.Region)
 	}
 	then, hard := f.roster(f.history[p.Covered].Head.Roster), hardLimits(roster)
-	hasLeft := func(far int) bool { return roster.Member(pool.Agent(far)) == nil }
-	return hard != [4]bool{} && (hard != hardLimits(then) || slices.ContainsFunc(then.Member(pool.Agent(p.Region)).Neighbours(), hasLeft))
+	changed := func(region int) bool {
+		was, is := then.Enrolled(region), roster.Enrolled(region)
+		return roster.Member(pool.Agent(region)) == nil || (was == nil) != (is == nil) || is != nil && was.Signature != is.Signature
+	}
+	was, is := then.Settings.Market, roster.Settings.Market
+	guardsAlike := was.Contingencies.Equal(is.Contingencies) && slices.EqualFunc(was.Interfaces, is.Interfaces, grid.Interface.Equal)
+	around := append([]int{p.Region}, then.Member(pool.Agent(p.Region)).Neighbours()...)
+	return hard != [4]bool{} && (hard != hardLimits(then) || !guardsAlike || slices.ContainsFunc(around, changed))
 }
 
 // checkCuts sees that what a part lists keeps a held region's units within the capacities that it enrolled, if it has no set points.
