@@ -85,8 +85,7 @@ type site struct {
 	Move
 	began      time.Time
 	superseded bool
-	outranked  bool   // the vault's setup has a later term
-	place      []byte // see placeKey
+	outranked  bool // the vault's setup has a later term
 }
 
 // openSite finds out which copy the folder is. move is nil unless it is to take over.
