@@ -18,7 +18,7 @@ func getStream(w http.ResponseWriter, r *http.Request, region Region) {
 	}
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for {
-		s := region.State()
+		s := region.confirmed(r)
 		data, err := json.Marshal(describe(region.Inputs, s, time.Now()))
 		if err != nil {
 			return // not reached: every figure is finite
@@ -33,9 +33,13 @@ func getStream(w http.ResponseWriter, r *http.Request, region Region) {
 // lookEvery is how often a stream looks for what the agent's loop does not announce, since that may be stuck.
 const lookEvery = 250 * time.Millisecond
 
+// askEvery is how often it has the replicas asked, since a link may have died in silence.
+const askEvery = time.Second
+
 // awaitNews keeps a stream alive until there is news since the state that it last sent, and reports whether there is.
 func awaitNews(w http.ResponseWriter, r *http.Request, region Region, sent *State) bool {
-	look, speak := time.Tick(lookEvery), time.Tick(keepAlive)
+	look, ask, speak := time.Tick(lookEvery), time.Tick(askEvery), time.Tick(keepAlive)
+	differs := func(s *State) bool { return s.caughtUp() != sent.caughtUp() || s.connected() != sent.connected() }
 	for http.NewResponseController(w).Flush() == nil {
 		select {
 		case <-sent.News:
@@ -45,7 +49,11 @@ func awaitNews(w http.ResponseWriter, r *http.Request, region Region, sent *Stat
 		case <-speak:
 			fmt.Fprint(w, ": nothing new\n\n")
 		case <-look:
-			if s := region.State(); s.caughtUp() != sent.caughtUp() || s.connected() != sent.connected() {
+			if differs(region.State()) && differs(region.confirmed(r)) {
+				return true
+			}
+		case <-ask:
+			if differs(region.confirmed(r)) {
 				return true
 			}
 		}

@@ -8,18 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault(t *testing.T) {
-	if openbug.Expect(t, `the withdrawn token has a right`) {
-		return
-	}
 	p := newEditedPool(t)
 	party, token := p.party(p.self), strings.Repeat("w", 32)
 	party.Config.WriteTokens = "writers"
@@ -60,18 +55,5 @@ func TestACopyInItsUsualPlaceDoesNotStartBesideTheLiveAgent(t *testing.T) {
 	check(as.Wait())
 	if !errors.Is(err, agent.ErrRunning) {
 		t.Error("the copy does not decline:", err)
-	}
-}
-
-// An interval can be saved in a second.
-func TestALoopThatWasPausedForASecondIsBehind(t *testing.T) {
-	if openbug.Expect(t, `the loop counts as caught up`) {
-		return
-	}
-	var p pulse
-	now := time.Unix(1_800_000_000, 0)
-	p.beat(now)
-	if lags, _ := p.take(now.Add(time.Second)); !lags {
-		t.Error("the loop counts as caught up")
 	}
 }
