@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -55,5 +56,40 @@ func TestACopyInItsUsualPlaceDoesNotStartBesideTheLiveAgent(t *testing.T) {
 	check(as.Wait())
 	if !errors.Is(err, agent.ErrRunning) {
 		t.Error("the copy does not decline:", err)
+	}
+}
+
+func TestACopyDoesNotStartBesideALiveAgentThatIsStalled(t *testing.T) {
+	if openbug.Expect(t, `the copy does not decline: <nil>`) {
+		return
+	}
+	live := runningPool(t).agents[4].nodes[0]
+	live.inbox.mu.Lock()
+	defer live.inbox.mu.Unlock()
+	if err := callRoll(t.Context(), live.party, live.pool.Load(), (*agent.RollCall).Glance); !errors.Is(err, agent.ErrRunning) {
+		t.Error("the copy does not decline:", err)
+	}
+}
+
+func TestAReplicasOldFolderObeysNoWithdrawnToken(t *testing.T) {
+	if openbug.Expect(t, `the withdrawn token has a right`) {
+		return
+	}
+	p, self, token := newPool(t, onDemand()), pool.Replica(1), strings.Repeat("r", 32)
+	party := p.party(self)
+	party.Config.ReadTokens = "readers"
+	check(party.SaveConfig())
+	check(os.WriteFile(party.Path("readers"), []byte(token), 0o600))
+	p.startAll()
+	check(os.WriteFile(party.Path("readers"), nil, 0o600))
+	check(p.replicas[1].Reload())
+	p.save(1)
+	p.stop(self)
+	p.wipe(self)
+	check(os.WriteFile(party.Path("readers"), []byte(token), 0o600))
+	p.start(self)
+	p.read(1, 1)
+	if p.replicas[1].secrets.lists[0].tokens.Holder(token).Right != 0 {
+		t.Error("the withdrawn token has a right")
 	}
 }

@@ -10,4 +10,10 @@
 
 **Test.** `TestAnAgentThatIsCutOffOrHasJustStartedClaimsNoMoreThanItKnows`, `TestALoopThatHasStalledIsBehindUntilItsBacklogHasCome`, `TestAnAgentIsBehindOnceAnOutcomeIsOverdue` and `TestTheStreamTellsWhenTheAgentFallsBehind`.
 
-**Cost.** An answer still asks no replica. So a line that dies in silence shows only when its links time out or a deadline passes, and a pause of under 1.5 s not at all.
+**What that left.** No answer asked a replica, so a pause of under 1.5 s, or a line that died in silence, did not show. No timer can cure that.
+
+**Second fix.** Under format 4 each answer waits for a fresh question, a `Recency`, to come back from a majority. A replica answers after a probe, as it does a reader, with the last interval that is committed or locked. Readers share a round trip.
+
+**Test.** `TestAnAgentThatMissedAnIntervalInAPauseDoesNotSayThatItHasCaughtUp` and `TestOnlyAMajoritysFreshAnswersShowThatNothingWasMissed`.
+
+**Cost.** Two round trips for an answer or a stream's event, and a second at most. An open stream asks each second. While a replica is away a probe asks the agents, a few times a second at most. Format 3 keeps the bug.
