@@ -81,6 +81,7 @@ func TestAReplicasOldFolderObeysNoWithdrawnToken(t *testing.T) {
 	check(party.SaveConfig())
 	check(os.WriteFile(party.Path("readers"), []byte(token), 0o600))
 	p.startAll()
+	must(p.replicas[1].LoadTokens())
 	check(os.WriteFile(party.Path("readers"), nil, 0o600))
 	check(p.replicas[1].Reload())
 	p.save(1)
@@ -89,7 +90,7 @@ func TestAReplicasOldFolderObeysNoWithdrawnToken(t *testing.T) {
 	check(os.WriteFile(party.Path("readers"), []byte(token), 0o600))
 	p.start(self)
 	p.read(1, 1)
-	if p.replicas[1].secrets.lists[0].tokens.Holder(token).Right != 0 {
+	if must(p.replicas[1].LoadTokens()).Holder(token).Right != 0 {
 		t.Error("the withdrawn token has a right")
 	}
 }
