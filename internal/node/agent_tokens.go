@@ -3,7 +3,6 @@ package node
 import (
 	"maps"
 	"sync"
-	"sync/atomic"
 
 	"tieline.dev/tieline/internal/node/rights"
 )
@@ -14,26 +13,16 @@ type agentTokens struct {
 	accepted *rights.Tokens // nil if the agent has no API
 	listed   rights.Grants
 	record   *rights.Record // nil until the vault has been read
-
-	unchecked atomic.Pointer[rights.Tokens] // those that wait for that
 }
 
-func (t *agentTokens) isUnchecked(token string) bool {
-	lists := t.unchecked.Load()
-	return lists.Holder(token).Right != rights.None
-}
-
-// listTokens takes the folder's lists, at a start or a reload. They may be old, so until the vault has been read
-// only the party's own token counts.
-func (n *agentNode) listTokens(accepted *rights.Tokens, listed rights.Grants, own string) {
+// listTokens takes the folder's lists, at a start or a reload.
+func (n *agentNode) listTokens(accepted *rights.Tokens, listed rights.Grants) {
 	t := &n.tokens
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.accepted, t.listed = accepted, listed
 	if t.record == nil {
-		known := n.rememberTokens(rights.Record{})
-		t.unchecked.Store(rights.NewTokens(known.Allowed(listed)))
-		accepted.Replace(known.Allowed(rights.Grants{own: rights.Administer}))
+		accepted.Replace(n.rememberTokens(rights.Record{}).Allowed(listed))
 		return
 	}
 	n.useRecord(t.record.Edited(listed))
@@ -65,7 +54,6 @@ func (n *agentNode) useRecord(r rights.Record) {
 	t.record = &r
 	allowed := r.Allowed(t.listed)
 	t.accepted.Replace(allowed)
-	t.unchecked.Store(nil)
 	n.inputs.NoteRights(r)
 	n.rememberTokens(r)
 	if !maps.Equal(allowed, t.listed) {

@@ -16,6 +16,9 @@ import (
 )
 
 func TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault(t *testing.T) {
+	if openbug.Expect(t, `the withdrawn token has a right`) {
+		return
+	}
 	p := newEditedPool(t)
 	party, token := p.party(p.self), strings.Repeat("w", 32)
 	party.Config.WriteTokens = "writers"

@@ -29,11 +29,11 @@ type tokenList struct {
 }
 
 // A replacer has some tokens follow a party's lists.
-type replacer func(tokens *rights.Tokens, listed rights.Grants, own string)
+type replacer func(*rights.Tokens, rights.Grants)
 
 // loadTokens returns a party's tokens, which reload keeps up to date.
 func (s *secrets) loadTokens(p *folder.Party, in func() *pool.Pool) (*rights.Tokens, error) {
-	return s.loadTokensWith(p, in, func(t *rights.Tokens, listed rights.Grants, _ string) { t.Replace(listed) })
+	return s.loadTokensWith(p, in, (*rights.Tokens).Replace)
 }
 
 func (s *secrets) loadTokensWith(p *folder.Party, in func() *pool.Pool, replace replacer) (*rights.Tokens, error) {
@@ -44,7 +44,7 @@ func (s *secrets) loadTokensWith(p *folder.Party, in func() *pool.Pool, replace 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	tokens := rights.NewTokens(nil)
-	replace(tokens, grants, p.Token)
+	replace(tokens, grants)
 	tokens.Insist(p.InsistsOnTokens(in()))
 	s.lists = append(s.lists, tokenList{tokens, p, in, replace})
 	return tokens, nil
@@ -80,13 +80,11 @@ func (s *secrets) reload() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	read, insists := map[*rights.Tokens]rights.Grants{}, map[*rights.Tokens]bool{}
-	own := map[*rights.Tokens]string{}
 	for _, list := range s.lists {
 		fresh, err := list.party.Reread()
 		if err != nil {
 			return err
 		}
-		own[list.tokens] = fresh.Token
 		insists[list.tokens] = fresh.InsistsOnTokens(list.pool())
 		read[list.tokens], err = fresh.Grants()
 		if err != nil {
@@ -101,7 +99,7 @@ func (s *secrets) reload() error {
 		s.certificate.Store(certificate)
 	}
 	for _, l := range s.lists {
-		l.replace(l.tokens, read[l.tokens], own[l.tokens])
+		l.replace(l.tokens, read[l.tokens])
 		l.tokens.Insist(insists[l.tokens])
 	}
 	return nil

@@ -10,6 +10,10 @@
 
 **Test.** `TestAWithdrawnTokenDoesNotComeBackWithAnOldFolder`.
 
-**Cost.** 70 bytes a token. Until the vault has been read, listed tokens get 503, so a control system with one cannot read an agent that has restarted while cut off. `TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault` shows that.
+**Cost.** 70 bytes a token.
 
-**Still open.** The folder's own token works meanwhile, since an operator must be able to see why an agent cannot read its vault. A replica has no vault, and keeping its withdrawals at the other replicas has not been tried. `TestAReplicasOldFolderObeysNoWithdrawnToken` is expected to fail.
+**Still open.** Until the vault has been read, the old list is obeyed. `TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault` is expected to fail.
+We built [a cure](tokens-wait-for-the-vault.patch), in which listed tokens get 503 meanwhile, and undid it. A folder cannot tell that it is old, so every start had to wait.
+A control system then could not read the dispatch in force from an agent that had restarted while cut off, which breaks P120 after ordinary faults. `TestSIGHUPReloadsTokensAndCertificateOrNothing` failed too.
+
+A replica has no vault, and keeping its withdrawals at the other replicas has not been tried. `TestAReplicasOldFolderObeysNoWithdrawnToken` is expected to fail.
