@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // recencyWait is the longest that an answer waits to be confirmed. It then says that the agent may be behind.
-const recencyWait = time.Second
+// A link may be as slow as the rounds allow.
+func recencyWait(r *pool.Roster) time.Duration { return limits.PatienceOf(r.Settings) }
 
 // questions are those of an agent's readers, whether it has missed an outcome. All who come
 // while the replicas are being asked share the next round trip.
@@ -48,7 +50,7 @@ func (n *agentNode) askRecency() {
 	q := &n.questions
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.next != nil && (q.asked == nil || time.Since(q.askedAt) > recencyWait) {
+	if q.next != nil && (q.asked == nil || time.Since(q.askedAt) > recencyWait(n.machine.Pool().Current())) {
 		q.asked, q.askedAt, q.next = q.next, time.Now(), nil
 		n.machine.AskRecency(pool.RandomNumber(rand.Reader))
 	}
@@ -66,16 +68,17 @@ func (n *agentNode) answerRecency() {
 // confirmedState is Behind unless the replicas show that it has every outcome from before the call.
 // Those of format 3 cannot be asked.
 func (n *agentNode) confirmedState(ctx context.Context) *operator.State {
-	if s := n.state(); s.Behind || !s.Rejoined || s.Roster.Format < 4 {
+	s := n.state()
+	if s.Behind || !s.Rejoined || s.Roster.Format < 4 {
 		return s
 	}
 	select {
 	case <-n.questions.join():
 		return n.state()
-	case <-time.After(recencyWait):
+	case <-time.After(recencyWait(s.Roster)):
 	case <-ctx.Done():
 	}
-	s := n.state()
+	s = n.state()
 	s.Behind = true
 	return s
 }

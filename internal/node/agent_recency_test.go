@@ -34,3 +34,24 @@ func TestAnAgentIsShownToHaveCaughtUpWhileAReplicaIsAway(t *testing.T) {
 	p.stop(pool.Replica(1))
 	p.until("the agent had caught up", func() bool { return p.dispatch(4).CaughtUp })
 }
+
+// The first answers are held up as a slow link would, while the loop's pulse goes on.
+func TestAnAgentOnASlowLinkIsShownToHaveCaughtUp(t *testing.T) {
+	settings := onDemand()
+	settings.PatienceMs = 30_000
+	p := newPool(t, settings)
+	p.startAll()
+	p.save(1)
+	n := p.agents[4].nodes[0]
+	p.until("a slow answer showed that it had caught up", func() bool {
+		n.inbox.mu.Lock()
+		go func() {
+			defer n.inbox.mu.Unlock()
+			for range 20 {
+				time.Sleep(100 * time.Millisecond)
+				n.pulse.beat(time.Now())
+			}
+		}()
+		return p.dispatch(4).CaughtUp
+	})
+}

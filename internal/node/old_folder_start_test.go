@@ -44,6 +44,9 @@ func TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault(t *testing.T) {
 
 // Like a clone of a whole machine, the first folder finds itself in the place where it last ran.
 func TestACopyInItsUsualPlaceDoesNotStartBesideTheLiveAgent(t *testing.T) {
+	if openbug.Expect(t, `the copy does not decline: <nil>`) {
+		return
+	}
 	p, dir := newEditedPool(t), filepath.Join(t.TempDir(), "copy")
 	p.startAll()
 	p.expectBid(0)

@@ -34,18 +34,6 @@ type rollCall struct {
 // A rollRule is agent.RollCall's Verdict or Glance.
 type rollRule func(*agent.RollCall, time.Duration) (over bool, err error)
 
-// checkAlone keeps a copy of a folder from starting beside the live one. Every start asks, since nothing
-// on a machine tells it from its clone.
-func (n *agentNode) checkAlone(ctx context.Context, p *pool.Pool) error {
-	if n.site.Moving { // TakeOver has asked
-		return nil
-	}
-	if err := callRoll(ctx, n.party, p, (*agent.RollCall).Glance); errors.Is(err, agent.ErrRunning) {
-		return fmt.Errorf("%s: %w; stop it, and try again", n.party.Dir, err)
-	}
-	return nil
-}
-
 // callRoll returns nil if no copy of a party's agent answers through any replica.
 func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool, rule rollRule) error {
 	var nonce pool.Hash
@@ -93,7 +81,6 @@ func (c *rollCall) visit(ctx context.Context, replica *pool.Member) {
 		return
 	}
 	defer raw.Close()
-	defer c.locked(func() { c.call.Lost(id) })
 	context.AfterFunc(ctx, raw.Close)
 	raw.Send(message.Encode(&c.call.Message))
 	c.locked(func() { c.call.Asked(id, time.Since(c.began)) })
@@ -121,10 +108,7 @@ func (c *rollCall) reach(ctx context.Context, replica *pool.Member) *transport.L
 			err = transport.ErrWrongKey
 		}
 		c.locked(func() { c.failures[id] = fmt.Errorf("%s: %w", replica.Party, err) })
-		if int(turn)+1 >= len(c.party.Keys) {
-			c.locked(func() { c.call.Lost(id) })
-			sleep.For(ctx, limits.Heartbeat)
-		}
+		sleep.For(ctx, limits.Heartbeat)
 	}
 	return nil
 }

@@ -85,7 +85,8 @@ type site struct {
 	Move
 	began      time.Time
 	superseded bool
-	outranked  bool // the vault's setup has a later term
+	outranked  bool   // the vault's setup has a later term
+	place      []byte // see placeKey
 }
 
 // openSite finds out which copy the folder is. move is nil unless it is to take over.

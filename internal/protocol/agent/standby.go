@@ -28,7 +28,6 @@ type RollCall struct {
 	keys     []pool.Key
 	askedAt  map[int]time.Duration // by replica
 	unlinked map[int]bool
-	lost     map[int]bool
 	heardBy  int
 }
 
@@ -42,17 +41,11 @@ func NewRollCall(p *pool.Pool, self pool.Party, keys []pool.Key, nonce pool.Hash
 	if m := p.Current().Member(self); m != nil {
 		keys = keys[max(slices.Index(keys, m.Keys.Message), 0):]
 	}
-	return &RollCall{message.RollCall{Nonce: nonce}, p, keys, map[int]time.Duration{}, map[int]bool{}, map[int]bool{}, 0}
+	return &RollCall{message.RollCall{Nonce: nonce}, p, keys, map[int]time.Duration{}, map[int]bool{}, 0}
 }
 
 // Asked notes that a replica has been sent the call.
-func (c *RollCall) Asked(replica int, at time.Duration) {
-	c.askedAt[replica] = at
-	delete(c.lost, replica)
-}
-
-// Lost notes that a replica has turned the call away, or hung up.
-func (c *RollCall) Lost(replica int) { c.lost[replica] = true }
+func (c *RollCall) Asked(replica int, at time.Duration) { c.askedAt[replica] = at }
 
 // Receive takes an answer from a replica that has been asked.
 func (c *RollCall) Receive(replica int, m *message.Present) {
@@ -82,14 +75,10 @@ func (c *RollCall) Verdict(now time.Duration) (over bool, err error) {
 	return false, nil
 }
 
-// Glance is Verdict for a plain start, which goes on as soon as a majority have no link to another copy,
-// or no replica that may have one can be asked.
+// Glance is Verdict for a plain start, which goes on as soon as a majority have no link to another copy.
 func (c *RollCall) Glance(now time.Duration) (over bool, err error) {
 	over, err = c.Verdict(now)
-	awaited := slices.ContainsFunc(c.pool.Current().Replicas, func(m *pool.Member) bool {
-		return !c.unlinked[m.Party.ID] && !c.lost[m.Party.ID]
-	})
-	return over || !awaited || len(c.unlinked) >= c.pool.Current().Majority(), err
+	return over || len(c.unlinked) >= c.pool.Current().Majority(), err
 }
 
 // onRollCall answers each replica only so often. An honest one repeats the call.

@@ -16,4 +16,4 @@
 
 **Test.** `TestAnAgentThatMissedAnIntervalInAPauseDoesNotSayThatItHasCaughtUp` and `TestOnlyAMajoritysFreshAnswersShowThatNothingWasMissed`.
 
-**Cost.** Two round trips for an answer or a stream's event, and a second at most. An open stream asks each second. While a replica is away a probe asks the agents, a few times a second at most. Format 3 keeps the bug.
+**Cost.** Two round trips for an answer or a stream's event, and the patience at most. With a limit of one second, a region with a round trip of 1 s never caught up (`TestAnAgentOnASlowLinkIsShownToHaveCaughtUp`). An open stream asks each second. While a replica is away a probe asks the agents, a few times a second at most. Format 3 keeps the bug.
