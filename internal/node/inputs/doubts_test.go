@@ -155,3 +155,19 @@ func (a *amended) discardAll() {
 	a.Expect(a.Discard(), nil)
 	a.Expect(a.WriteFile("loads.csv", "interval,bus,mw\n1,1,11\n"), nil)
 }
+
+func TestAProductThatHasChangedOnlyByAllowedStepsIsNotDoubted(t *testing.T) {
+	for _, second := range []grid.Product{upward("sync", 10), upward("sync", 30)} {
+		r, _ := owing(1, []float64{80})
+		a := newAmended(t, r, upward("spin", 10))
+		a.loseFolder(pool.NewestFormat)
+		a.enrol(0, r, second)
+		a.enrol(0, r, upward("sync", 15))
+		a.beginNewVault()
+		if second.Minutes == 10 {
+			a.expectReserves("map[1:80] map[]")
+		} else {
+			a.sitOutTo(2, 0)
+		}
+	}
+}

@@ -84,10 +84,17 @@ func (o *Outlook) markets() (all markets) {
 // That is nil if it never has.
 func (all markets) reuse(t topic, interval uint64) (claim, *stage) {
 	begun := (&course{stages: all}).through(interval)
+	newest := begun[len(begun)-1].numbering
+	next := [2]numbering{newest, newest} // by subject: the first since the earlier one to have it
 	for i, earlier := range slices.Backward(begun[:len(begun)-1]) {
-		now := &stage{numbering: begun[len(begun)-1].numbering, before: earlier.numbering}
-		if slices.ContainsFunc(t.subjects(), now.changesMeaningOf) {
-			return claim{Standing: doubted, Or: now.renumber(t, earlier.meaningsOf(t)).IDs}, begun[i+1]
+		for at, s := range t.subjects() {
+			if step := (&stage{numbering: next[at], before: earlier.numbering}); step.changesMeaningOf(s) {
+				now := &stage{numbering: newest, before: earlier.numbering}
+				return claim{Standing: doubted, Or: now.renumber(t, earlier.meaningsOf(t)).IDs}, begun[i+1]
+			}
+			if earlier.of(s) != nil {
+				next[at] = earlier.numbering
+			}
 		}
 	}
 	return claim{}, nil
