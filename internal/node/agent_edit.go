@@ -31,6 +31,9 @@ func (n *agentNode) enrolmentsAhead() (all []*pool.Member) {
 func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 	f, ahead := n.regions, n.enrolmentsAhead()
 	n.uncarry(ranOn, ahead)
+	if err := n.keepEditedNames(ranOn); err != nil {
+		return err
+	}
 	if len(ranOn) == 0 || slices.Contains(ranOn, f.filed.Digest()) {
 		return nil
 	}
@@ -69,6 +72,29 @@ func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 	n.inputs.NoteOwnFigures(own)
 	n.inputs.Follow(f.outlook(n.machine.Pool()))
 	return nil
+}
+
+// keepEditedNames is for an edit that goes back to an earlier enrolment's name, once the agent has run on the new one.
+func (n *agentNode) keepEditedNames(ranOn []pool.Hash) error {
+	f, m := n.regions, n.machine.Pool().Current().Member(n.self)
+	if len(ranOn) == 0 || m == nil || !f.filed.Fits(m) || f.withNamesOf(m, f.filed) == f.filed {
+		return nil
+	}
+	last, err := n.versionOf(ranOn[0])
+	if err == nil && last.Fits(m) && f.withNamesOf(m, last) == last {
+		n.settleNames(slices.Index(f.enrolments, m))
+	}
+	return err
+}
+
+// settleNames has the agent, and its vault, leave alone the names of at least so many of its first enrolments.
+func (n *agentNode) settleNames(enrolments int) {
+	f := n.regions
+	f.namesSettled = max(f.namesSettled, enrolments)
+	if f.namesSettled > 0 {
+		n.inputs.NoteNamesSettled(f.namesSettled)
+		n.inputs.Follow(f.outlook(n.machine.Pool()))
+	}
 }
 
 // uncarry goes back on the versions that an earlier start made of an edit that never reached the vault.

@@ -126,6 +126,7 @@ func (n *agentNode) beginRun() error {
 		n.inputs.Contest(n.machine.Doubt())
 	}
 	n.setup.enterVault(n.machine.Status().Vault.FirstRun, found.Generation)
+	n.settleNames(n.inputs.NamesSettled())
 	return n.chooseSetup(found)
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAgentKnowsANameThatItHasEnrolledAndKeepsItsEdits` and `TestANameThatIsEditedKeepsOutNoFileAndOutlastsAChangeOfEquipment`.
 
-**Cost.** To go back to the names of an earlier enrolment takes another. A standby that never had the old names rejects a file that uses them, and says so.
+**Cost.** [Some mixtures of edits and enrolments](edited-names.md) still leave a name unknown.
