@@ -1,0 +1,89 @@
+package gridtest
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// nearlyMW is how close to a bound counts as being at it. That errs toward finding no room.
+const nearlyMW = 0.05
+
+// CanSpare reports whether the units could make up for a little of some injections, which are given by bus, at a rate
+// of under so many $/h for the whole. No flow may grow that is at its limit or over it, before or after an outage.
+func (d Dispatch) CanSpare(regions []*grid.Region, outages grid.Contingencies, busMW map[int]float64, perH float64) bool {
+	n, mw := assemble(regions), d.injections()
+	var units []grid.Gen
+	var moves []span
+	cost := condition{span: span{math.Inf(-1), perH}}
+	for _, g := range n.gens {
+		low, high := limits(g)
+		for _, step := range []float64{-nearlyMW, nearlyMW} {
+			if to := mw[g.ID] + step; low < to && to < high {
+				far := step * math.Inf(1)
+				units, moves, cost.weights = append(units, g), append(moves, span{min(far, 0), max(far, 0)}), append(cost.weights, offerAt(g, to))
+			}
+		}
+	}
+	conditions := []condition{cost}
+	keep := func(k loss, share func(bus int) float64, within span) {
+		c, sparedMW := condition{}, 0.0
+		for _, g := range units {
+			weight := share(n.index[g.Bus])
+			if pickups, trips := k.trips[g.ID]; trips {
+				weight = 0
+				for _, p := range pickups {
+					weight += p.share * share(n.index[p.bus])
+				}
+			}
+			c.weights = append(c.weights, weight)
+		}
+		for _, bus := range slices.Sorted(maps.Keys(busMW)) {
+			sparedMW += share(n.index[bus]) * busMW[bus]
+		}
+		c.span = span{within.low + sparedMW, within.high + sparedMW}
+		conditions = append(conditions, c)
+	}
+	limit := func(k loss, flowMW float64, rating span, sharesOf func() []float64) {
+		room := span{math.Inf(-1), math.Inf(1)}
+		if flowMW < rating.low+nearlyMW {
+			room.low = 0
+		}
+		if flowMW > rating.high-nearlyMW {
+			room.high = 0
+		}
+		if room.low == 0 || room.high == 0 {
+			shares := sharesOf()
+			keep(k, func(bus int) float64 { return shares[bus] }, room)
+		}
+	}
+	flowMW, surplusMW := n.flows(mw)
+	for _, island := range slices.Sorted(maps.Keys(surplusMW)) {
+		keep(loss{}, func(bus int) float64 { return n.inIsland(bus, island) }, around(0, 1e-5))
+	}
+	for _, b := range n.branches {
+		if b.LimitMW > 0 {
+			limit(loss{}, flowMW[b.ID], around(0, b.LimitMW), func() []float64 { return n.shares(b) })
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.interfaces)) {
+		f := n.interfaces[id]
+		limit(loss{}, f.flowMW(flowMW), span{f.minMW, f.maxMW}, func() []float64 { return n.interfaceShares(f) })
+	}
+	if outages.On() {
+		s := Security{Listed: outages.Has, Named: outages.Named, Busy: BusyBuses(regions)}
+		_, _ = s.eachOutage(regions, func(k loss, rest *network, limited []grid.Branch) error {
+			afterMW, _ := rest.flows(k.pickedUp(mw))
+			for _, b := range limited {
+				if b.EmergencyMW > 0 {
+					limit(k, afterMW[b.ID], around(0, b.EmergencyMW), func() []float64 { return rest.shares(b) })
+				}
+			}
+			return nil
+		})
+	}
+	_, found := satisfy(moves, conditions)
+	return found
+}
