@@ -143,6 +143,32 @@ func TestANeighboursCapacitorCannotMakeARatedLineAbsurd(t *testing.T) {
 	}
 }
 
+// Format 4 floods nobody, so that liar must be the one that is left out.
+func TestACapacitorThatStallsTheSolveCostsOnlyItsOwnerAPlace(t *testing.T) {
+	t.Parallel()
+	for _, absent := range []map[int]bool{nil, {2: true}} {
+		for _, honest := range [][]*grid.Region{throughFlow(2, 4, 400), unratedThrough()} {
+			for stalls, data := range map[bool][]*grid.Region{false: overloading(), true: stalling()} {
+				p := newTestPool().centrally()
+				p.solve(t, withBystander(honest))
+				data[1], p.absent, p.hostile = honest[1], absent, map[int]Optimiser{1: p.regions[1]}
+				iv := p.playUnjudged(t, withBystander(data))
+				if iv.leftOut[2] != nil || iv.leftOut[3] != nil || stalls && iv.leftOut[1] == nil {
+					t.Errorf("with %v absent, left out are %v", absent, iv.leftOut)
+				}
+			}
+		}
+	}
+}
+
+func TestARowThatACapacitorOverloadsIsPricedBesideAHeldRegion(t *testing.T) {
+	t.Parallel()
+	p := newTestPool().centrally()
+	p.solve(t, withBystander(unratedThrough()))
+	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
+	p.wantEveryPairPriced(t, withBystander(overloading()))
+}
+
 // The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
 func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
 	const lines, factor, thrownMW = 99, 0.9 * contingency.Format3Factor, 4500
@@ -276,7 +302,7 @@ func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T
 			l.EmergencyMW = 1e-5
 		}
 	}}
-	for _, loopMWPerRad := range []float64{1500, -1500} {
+	for i, loopMWPerRad := range []float64{1500, -1500, 1500, -1500} {
 		data := throughFlow(heldPairs/2+100, 4, 200)
 		data[0].Lines[0].MWPerRad = -2000
 		r := data[1]
@@ -289,8 +315,8 @@ func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T
 			r.Contingencies.Branches = []int{4, 5, 9000}
 		}
 		data = withBystander(data)
-		p := newTestPool().underFormat3().centrally()
-		p.judge = judgeNothing
+		p := newTestPool().centrally()
+		p.judge, p.format3 = judgeNothing, i < 2
 		iv, err := p.play(data)
 		if err := iv.declined(0, err); err != nil {
 			t.Fatal(err)
@@ -300,15 +326,15 @@ func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T
 		iv, err = p.play(data)
 		if err := iv.declined(0, err); err != nil {
 			t.Error(err)
-		} else if !iv.boundaries[2].Contingencies.Unguarded {
-			t.Error("the liar is guarded, so it flooded nothing")
+		} else if unguarded := iv.boundaries[2].Contingencies.Unguarded; unguarded != p.format3 {
+			t.Errorf("the liar is unguarded: %t, under format 3: %t", unguarded, p.format3)
 		}
 	}
 }
 
 // stallsLater has region 1 save its capacitor in one interval, and stall the next. It reports whether that leaves region 2 unguarded.
-func stallsLater(t *testing.T, change func(honest *grid.Region)) bool {
-	p := newTestPool().underFormat3().centrally()
+func (p *testPool) stallsLater(t *testing.T, change func(honest *grid.Region)) bool {
+	p = p.centrally()
 	var iv *interval
 	for _, data := range [][]*grid.Region{throughFlow(2, 4, 400), resonating(throughFlow(2, 4, 400)), stalling()} {
 		change(data[1])
@@ -325,7 +351,7 @@ func stallsLater(t *testing.T, change func(honest *grid.Region)) bool {
 // Region 2 is absurd whether or not the liar is held.
 func TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
 	t.Parallel()
-	if stallsLater(t, func(*grid.Region) {}) {
+	if newTestPool().underFormat3().stallsLater(t, func(*grid.Region) {}) {
 		t.Error("the honest region is unguarded")
 	}
 }
@@ -333,10 +359,17 @@ func TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded(t *t
 // Region 2's capacitor is on a spur.
 func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *testing.T) {
 	t.Parallel()
-	if stallsLater(t, func(r *grid.Region) {
+	if newTestPool().underFormat3().stallsLater(t, func(r *grid.Region) {
 		r.Buses = append(r.Buses, grid.Bus{ID: 100})
 		r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -1000})
 	}) {
+		t.Error("the honest region is unguarded")
+	}
+}
+
+func TestACapacitorThatWasSavedEarlierStopsNoInterval(t *testing.T) {
+	t.Parallel()
+	if newTestPool().stallsLater(t, func(*grid.Region) {}) {
 		t.Error("the honest region is unguarded")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -149,6 +150,18 @@ func TestAStandInThatIsTakenCanBeSolvedWhateverComesLater(t *testing.T) {
 
 // Nobody but region 2 screens its own pairs while it is present, and a flow is its own word.
 func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
+	holdVastOverloads(t, true, 1e4, 1e8, 1e11)
+	holdVastOverloads(t, false, 1e4, 1e11)
+}
+
+func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToPrice(t *testing.T) {
+	if openbug.Expect(t, `an outage .* of 1e\+08 MW: the central solve`) {
+		return
+	}
+	holdVastOverloads(t, false, 1e8)
+}
+
+func holdVastOverloads(t *testing.T, format3 bool, flowsMW ...float64) {
 	// A phase shift is a flow that the stand-in's injections need not account for.
 	carrying := func(f *model.Frozen, mwPerRad, mw, emergencyMW float64) {
 		w := f.Wiring
@@ -175,8 +188,9 @@ func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
 		"an outage at the largest guarded factor":  magnified(0.999 * contingency.Format3Factor),
 		"an outage with a vast factor":             magnified(1e6),
 	} {
-		for _, mw := range []float64{1e4, 1e8, 1e11} {
-			p, data := newTestPool().underFormat3().centrally(), underPenalties(securedRing())
+		for _, mw := range flowsMW {
+			p, data := newTestPool().centrally(), underPenalties(securedRing())
+			p.format3 = format3
 			p.solve(t, data)
 			s, err := refrozen(p.standIns[2], func(f *model.Frozen) { spoil(f, mw) })
 			if !takes(s, err) && mw > grid.MaxLoadMW {
