@@ -122,8 +122,8 @@ def largest(workload: Path) -> tuple[int, int]:
 
 
 def crowd(bench: Bench) -> Iterator[None]:
-    """With the usual deadline the pool would hurry at 20 s, which is half of the limit on its cold interval."""
-    runs = play(bench, "crowd", [grid(bench, 80000, 4000, network=FAST, agents_per_process=50, deadline_s=120)])
+    """The pool hurries at 20 s, which is half of the limit on its cold interval."""
+    runs = play(bench, "crowd", [grid(bench, 80000, 4000, network=FAST, agents_per_process=50, deadline_s=60)])
     yield
     rows(bench, "synth 80k-4000", runs, 5, 12, 40)
 

@@ -25,3 +25,5 @@
 | `TestOnlyAnUnguardedRegionListsOverloadsWithoutAPrice` | A listing may have them though guarded. Boundary values that are not flooded still may not, and `TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch` has the readers' rule. |
 | `TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut` | Its second interval no longer stalls, and must now keep every pair. A third must stall. |
 | `TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded` | Its data no longer flood anyone, which it now demands. With a larger phase shift it demands all that it did. |
+
+Line 5's rating of 50 MW is back, at a factor of 90,000, in `TestALineAtItsCapAfterAMagnifiedOutageIsPricedToTheCent`. It passes. Both the solver's large factors and the judge's arithmetic have changed since, so we cannot say whose the $0.35 was.

@@ -23,6 +23,7 @@ Format 3 takes the watts back and has no such step. `TestRiggedBidsBreakNoPromis
 
 That overload is real. The referee's own solver finds no dispatch within 70 W, and finds one within 5 W if the loads stay as they were. Two had moved, by 2 MW and 2.7 kW.
 So both tests now demand of a pool with a held region what they demand of any other: a dispatch wherever one exists within 5 W. They no longer demand one between 5 and 250 W, which the pool no longer offers.
+The old demand is not put back. At seed 931 it asks for a dispatch where the referee itself finds none within 70 W of the hard limits, and P22 and P27 let an infeasible interval be refused.
 
 ## With [magnified outages](../decisions/magnified-outages.md)
 

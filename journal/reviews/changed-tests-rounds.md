@@ -13,3 +13,5 @@ The Westmark test is **not as strict**: it allowed for a solve and then its chec
 
 **Measured later,** once, on three cores of a busy machine. The four solves with their checks took 1.57, 1.18, 1.02 and 1.27 s, where the meter says 1.41, 1.40, 1.31 and 1.43. So the meter is about true.
 `TestAWitnessSolvesBesideTheLeaderAfterADispatchHasFailed` shows the overlap, so the old test was wrong to ask for two solves in a row.
+
+`TestSlowWitnessesAddNoSolveToASlowLeaders` shows it for a whole interval with repeated central solves. That takes 7.74 simulated seconds, 21.54 with witnesses that are 21 times as slow, and 21.30 with such a leader too. If solves and checks came in a row it would take about 35.

@@ -12,3 +12,8 @@
 - `bench/run crowd` has a deadline of 120 s in place of 60. Its limits are the same.
 
 A second reader has given [a verdict](promises-new-market.md#changed-tests).
+
+## Put back
+
+`bench/run crowd` has its deadline of 60 s again. It has not been run since, and its last run missed its limits even at 120 s.
+Drills still cannot keep a quorum away for two intervals, since they open none until the last is committed. `TestAPoolWhoseQuorumIsAwayForTwoIntervalsRefusesBothAndGoesOn` plays that in the simulator, with five agents of eight, and passes.

@@ -12,7 +12,8 @@ Until then a large report that arrives gives back what it took of the allowance.
 We did not give every large message its whole time. Six reports, the lines and the briefs come to 26 s for the demo's largest region, and a minute has 7.45 s to spare.
 
 **Still open.** A region that needs more than that patience for its bytes after the hurry is left out. So is one whose link to a witness is broken while the leader lies.
-The sum counts one agent's bytes, so a second's are its ordinary fault. `TestOnceThePoolHurriesASwollenBriefCostsItsReaderNothing` shows the first, with 1.5 MB, and is expected to fail. The others were found by reading.
+The sum counts one agent's bytes, so a second's are its ordinary fault. `TestOnceThePoolHurriesASwollenBriefCostsItsReaderNothing` shows the first, with 1.5 MB, and is expected to fail. So is `TestLeaderAndOneBrokenLinkLeaveNoSlowLargeRegionOutOnceThePoolHurries`, which shows the broken link.
+With a leader that also swallows detours, the region stayed in if it was small, if it was not 1 s slow, if its link was whole, if the leader did not ignore it, or if the pool did not hurry. No cure was tried. A second agent's bytes were found by reading.
 
 **Test.** `TestAnAgentThatMakesThePoolHurryHasNoSlowLargeRegionLeftOut`, `TestOnceThePoolHurriesAllOfAnAgentsBytesShareOnePatience` and `TestTheSumAllowsForLongBriefs`.
 

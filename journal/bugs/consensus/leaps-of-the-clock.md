@@ -21,5 +21,6 @@ If fewer were right, a quorum is behind with it, and the pool goes on at that ti
 An agent believes a leap of up to 10 s by itself, and is then left out of an interval that needs its last 10 s.
 
 **Test.** `TestAnAgentWhoseClockLeapsAheadStaysIn`, `TestAnAgentWhoseClockLeapsWithinOnePeriodStaysIn` and `TestAPoolThatStartsOnClocksThatAreBehindGoesOnOnceTheyAreRight`. `TestALastingLeapOfEveryClockUsesUpNoFuture` is expected to fail.
+So is `TestAnAgentWhoseClockLeapsNineSecondsStaysInAnIntervalThatNeedsThem`, whose rounds begin with 8 s left. With no leap, that interval covers every region.
 
 **Cost.** An agent in doubt does not count towards an update's quorum. If over a third of the agents start on a false time, and it reaches all the others before their first outcome, they believe it at once.

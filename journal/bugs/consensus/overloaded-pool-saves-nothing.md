@@ -16,6 +16,10 @@ A leader's share also [grows with the pool's lag](../../decisions/lag.md), since
 With that, 400 agents and 9,000 buses on one core still had their cold interval refused, with a notice after 57 s. A round took 7 s there, and the central solve 16.
 We did not see such a pool to its recovery.
 
-**Test.** `TestAPoolWhoseAgentsAreAllSlowSavesItsInterval` and `TestHandshakesAtAStarvedServerDoNotAllTimeOutTogether`. `TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself` has jobs of half a deadline, and needed no fix. The large pools have none, because how a real machine fails under load is not steady. `TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo` plays slow replicas in the simulator.
+**Test.** `TestAPoolWhoseAgentsAreAllSlowSavesItsInterval` and `TestHandshakesAtAStarvedServerDoNotAllTimeOutTogether`. `TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself` has jobs of half a deadline, and needed no fix. `TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo` plays slow replicas in the simulator.
+
+`TestAgentsThatNeedASeventhOfTheirProcessorKeepUp` is expected to fail. Seven simulated agents share a processor that needs 40 ms a message, so a calm interval's 70 messages take 2.8 s of 20.
+The replicas repeat what is not yet answered, and send over 1,600 instead, mostly `NewView`, `Decision` and `Notice`. The agents are 46, 92 and 179 s behind after three intervals, and only the first is saved.
+The model charges a repeat as much as a new message, and its queue has no bound, so it is harsher than a real machine.
 
 **Cost.** None yet.

@@ -25,5 +25,7 @@ We looked for an experiment that needs no such order, and found none:
 **Cost.** An honest region with an unusual figure, whose check a liar's figures fail, is tried before a liar whose own checks pass.
 
 **Suspected too.** [A review](../../reviews/review-held.md) held that a second liar is probably not found while the first is absent and absurd. In both our tries it was found, as the most unusual region,
-and `TestASecondLiarThatBreaksTheSolveIsFoundWhileTheFirstIsAbsentAndAbsurd` passes. A liar with ordinary figures has not been tried.
-Nor does any test show the unbounded time of a very large stand-in that is just short of absurd, or of [a pool that 16 outages overload](../../decisions/long-prices.md#what-a-liar-might-try).
+and `TestASecondLiarThatBreaksTheSolveIsFoundWhileTheFirstIsAbsentAndAbsurd` passes. The review's reason was that only suspects are unguarded in the search, and format 4 unguards nobody.
+There `TestASecondLiarIsFoundWhileTheFirstIsAbsentAndNoPairIsConceded` finds the second liar beside an absent loop of 10³, 10⁵ or 10⁶ MW. At 3 × 10⁶ and 10⁷ the solve fails with or without the second, which is [the tuner's bug](../network/tuner-stops-the-pool.md).
+A liar with ordinary figures has not been tried. A held region of 6,290 lines that are all but full took 5.4 s of the meter as loads swung, and 5.0 s as ties opened, and both intervals were saved.
+No test shows the unbounded time of a still larger stand-in that is just short of absurd, or of [a pool that 16 outages overload](../../decisions/long-prices.md#what-a-liar-might-try).
