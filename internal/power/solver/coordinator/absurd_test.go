@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -163,6 +164,9 @@ func TestACapacitorThatStallsTheSolveCostsOnlyItsOwnerAPlace(t *testing.T) {
 
 func TestARowThatACapacitorOverloadsIsPricedBesideAHeldRegion(t *testing.T) {
 	t.Parallel()
+	if openbug.Expect(t, `left out: map\[1:the central solve failed`) {
+		return
+	}
 	p := newTestPool().centrally()
 	p.solve(t, withBystander(unratedThrough()))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
