@@ -6,7 +6,7 @@ A second reading of the changes to existing tests and checkers from 673c2de9 to 
 
 | test | what was lost | what was done |
 | --- | --- | --- |
-| The referee, on cuts | It did not ask whether they were needed. | It fails if a little less would cost less, by its own flows. It catches cuts that are 0.2 MW too large, in eight markets. It skips a dispatch with a liar's outputs. |
+| The referee, on cuts | It did not ask whether they were needed. | It fails if a little less would cost less, by its own flows. It catches cuts that are 0.2 MW too large, in seven markets. It skips a dispatch with a liar's outputs. |
 | The referee, on `ruled` | It took that from the dispatch. | It works it out from honest holders' data. It catches a ruling of 90% of the schedule. |
 | `TestAFileUnderTheProductsNewNumbersLosesNoFigureThatEqualsAnOldOne` | It went with the moving of figures, but no figure may be lost. | Seven cases must now sit out. The eighth showed [a new bug](../bugs/inputs/new-product-took-an-old-obligation.md). |
 | `TestInputsThatAreListedAndSentAgainStayWithTheirProduct` | Nothing sent a listing again. | `TestInputsThatAreListedAndSentAgainPassToNoOtherProduct` |
