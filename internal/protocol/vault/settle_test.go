@@ -162,3 +162,27 @@ func TestAnAgentCannotKeepAReplicaWriting(t *testing.T) {
 		t.Errorf("%d notes cause %d writes in a second", run, writes)
 	}
 }
+
+func TestOnlyTheNewestClaimThatAsksToBeSettledWaitsForTheAgents(t *testing.T) {
+	const run = 50
+	written := Entry{Stamp: Stamp{run, 1}}
+	for name, c := range map[string]struct {
+		note   Ref
+		offer  Offer
+		waited uint64
+	}{
+		"a claim":                   {Ref{Stamp: Stamp{Run: run}}, Offer{Settle: true}, run},
+		"a claim that does not ask": {Ref{Stamp: Stamp{Run: run}}, Offer{}, 0},
+		"an earlier run's claim":    {Ref{Stamp: Stamp{Run: run - 1}}, Offer{Settle: true}, 0},
+		"a write":                   {written.Ref(), Offer{Settle: true, Tip: written.Ref(), Entries: []Entry{written}}, 0},
+	} {
+		s := newStage(t, 3, 4)
+		replica := s.replicas[0]
+		replica.receive(pool.Replica(2), &Gossip{Notes: []Note{s.note(Ref{Stamp: Stamp{Run: run}})}})
+		c.offer.Notes = []Note{s.note(c.note)}
+		replica.receive(pool.Agent(1), &c.offer)
+		if got := replica.keeper.UnsettledClaim(1); got != c.waited {
+			t.Errorf("after %s, run %d waits, want %d", name, got, c.waited)
+		}
+	}
+}

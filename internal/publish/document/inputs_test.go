@@ -53,6 +53,27 @@ func TestAnExportIsOnlyWhatItsRegionCommittedToAndSignedFor(t *testing.T) {
 	}
 }
 
+func TestOnlyARegionThatIsHeldAfterAChangeOfProductsMayCostMoreThanItsAwards(t *testing.T) {
+	for _, amended := range []bool{false, true} {
+		p := pooltest.New(4, 3)
+		unaware := p.Pool
+		p.AddReserves()
+		if amended {
+			m := p.Pool.Current().Settings.Market
+			m.Products = nil
+			p.SetMarket(m)
+		}
+		covered, export := tell(p, func(s *story) { s.part.Outputs.CostPerH += 10 }) // it offers 15 MW at $1
+		held, want := p.Save(1), "but signed for"
+		pooltest.Expect(t, "in the bid's own interval", checkExport(p.Pool, covered, export), want)
+		pooltest.Expect(t, "under an unknown roster", checkExport(unaware, held, export), want)
+		if amended {
+			want = ""
+		}
+		pooltest.Expect(t, "held", checkExport(p.Pool, held, export), want)
+	}
+}
+
 // tell saves a dispatch in which region 1 tells a story, and returns that region's export too.
 func tell(p *pooltest.Pool, spoil func(*story)) (o *signed.Outcome, export []byte) {
 	o = p.SaveAltered(func(parts []dispatch.Part) {

@@ -17,3 +17,13 @@ func TestAnExportIsNotBlamedForAwardsThatAnAmendmentDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestAProductThatStillHasItsAwardsExcusesNoCost(t *testing.T) {
+	b := &Bid{Data: &grid.Region{Reserves: []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 50, Price: 10}}}}
+	for costPerH, fits := range map[float64]bool{200: true, 201: false} {
+		part := &dispatch.Part{Outputs: model.Outputs{CostPerH: costPerH, Awards: []model.Award{{Gen: 1, Product: 1, MW: 20}}}}
+		if (b.checkSums(part, true) == nil) != fits {
+			t.Errorf("a cost of $%g/h is misjudged", costPerH)
+		}
+	}
+}
