@@ -171,6 +171,17 @@ func (a *Attack) Aim(number workload.Round) {
 	}
 }
 
+// StartOver gives up a single lie whose teller has lost the lead to this turn with the lie still untold,
+// and reports whether it has. The lie is then told in the first round that is due in this turn or a later one.
+func (a *Attack) StartOver(turn uint64) bool {
+	l, lies := a.tactic.(*lie)
+	if !lies || a.strike == nil || a.stopped || !a.fault.StrikesOnce() || l.forgeries[0].round != nil || turn <= l.turn {
+		return false
+	}
+	a.strike, a.tactic = nil, &lie{Attack: a, turn: turn}
+	return true
+}
+
 // Stop ends a fault that lasts for some seconds, which an attacker cannot
 // count. It goes on hiding what it has done.
 func (a *Attack) Stop() { a.stopped = true }

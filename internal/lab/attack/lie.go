@@ -19,6 +19,7 @@ type lie struct {
 	*Attack
 	key       pool.Key   // that signed the newest forgery
 	forgeries []*forgery // the newest RoundWindow
+	turn      uint64     // in which it began; until then, the earliest in which it may
 	caught    bool       // it has heard that it is accused
 }
 
@@ -55,8 +56,11 @@ func (l *lie) forgeryFor(h *signed.Header) *forgery {
 		return nil
 	}
 	secret, roster := l.loot.secret(leader, h.Roster)
-	if secret == nil {
+	if secret == nil || l.strike == nil && h.Turn < l.turn {
 		return nil
+	}
+	if l.strike == nil {
+		l.turn = h.Turn
 	}
 	l.begin(leader, h.Interval, h.Round)
 	l.key = secret.Key()

@@ -97,3 +97,20 @@ func (s *stage) aimAttackers(h *signed.Header) {
 		}
 	}
 }
+
+// handOnUntoldLies is told of each header before any attacker sees it. To lie about a dispatch an attacker holds
+// it back, and asks its core for the whole round. If the core is deposed before it answers, nobody has been
+// lied to, so the lie falls to the next leader. That is not so if another fault has hit a replica: the
+// scenario then meant to stop the liar, or has no second replica to spare.
+func (s *stage) handOnUntoldLies(h *signed.Header) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.attackers {
+		hitsReplica := func(other *fault) bool {
+			return other != f && (other.state == active || other.Interval == f.Interval) && slices.ContainsFunc(other.targets, pool.Party.IsReplica)
+		}
+		if f.state == active && f.Interval == int(h.Interval) && !slices.ContainsFunc(s.faults, hitsReplica) && f.attacker.StartOver(h.Turn) {
+			f.state = waiting
+		}
+	}
+}

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -9,9 +10,11 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/cputime"
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/lab/synth"
@@ -24,7 +27,19 @@ import (
 // binary is the real program, built once for all tests.
 var binary string
 
+// poolsAtOnce is how many tests play side by side, unless -parallel says otherwise. A pool is seven processes, and
+// this one is the network of them all. With a pool for each core it holds frames for so long that leaders are deposed.
+func poolsAtOnce() int {
+	if cputime.Inflated {
+		return max(1, runtime.GOMAXPROCS(0)/4)
+	}
+	return max(2, runtime.GOMAXPROCS(0)/2)
+}
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(poolsAtOnce())); err != nil { // before the command line is read
+		panic(err)
+	}
 	dir, err := os.MkdirTemp("", "drill-test-")
 	if err != nil {
 		panic(err)
