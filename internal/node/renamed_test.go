@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func nameUnit(name string) func(*grid.Region) {
@@ -56,27 +57,55 @@ func TestANameThatIsEditedKeepsOutNoFileAndOutlastsAChangeOfEquipment(t *testing
 }
 
 func TestAnEditCanUndoARenameThatWasEnrolled(t *testing.T) {
-	p := newEditedPool(t)
-	first := p.party(p.self).Region
-	p.startAll()
-	p.expectBid(0)
-	p.enrolName("Biomass", 3)
-	p.expectBid(0)
-	p.expectBid(0)
-	p.expectName("Biomass")
+	p, first, undo := renamedPool(t)
 	var restore func()
 	for _, step := range []func(){
 		func() {
 			restore = p.copyFolder()
-			p.edit(func(r *grid.Region) { r.Names = first.Names })
+			undo()
 		},
 		func() {},
 		func() { restore() },
 	} {
 		p.restartAfter(step)
 		p.expectBid(0)
-		p.expectName(first.Names.Gens.Of(first.Gens[0].ID))
+		p.expectName(first)
 	}
+}
+
+// renamedPool has run on an enrolled name. undo edits region.json back to the first, which is returned.
+func renamedPool(t *testing.T) (p *editedPool, first string, undo func()) {
+	p = newEditedPool(t)
+	r := p.party(p.self).Region
+	p.startAll()
+	p.expectBid(0)
+	p.enrolName("Biomass", 3)
+	p.expectBid(0)
+	p.expectBid(0)
+	p.expectName("Biomass")
+	return p, r.Names.Gens.Of(r.Gens[0].ID), func() { p.edit(func(now *grid.Region) { now.Names = r.Names }) }
+}
+
+func TestAnEditThatUndidARenameOutlastsANewStartOfTheVault(t *testing.T) {
+	p, first, undo := renamedPool(t)
+	p.restartAfter(undo)
+	p.awaitSetup()
+	p.restartVault(pool.VaultStart{})
+	p.expectName(first)
+}
+
+func TestAnEditCanUndoARenameJustBeforeANewVaultBegins(t *testing.T) {
+	if openbug.Expect(t, `the agent has the names .*Biomass`) {
+		return
+	}
+	p, first, undo := renamedPool(t)
+	p.restartAfter(func() {
+		options := admin.RotateOptions{Details: admin.Details{VaultFrom: &pool.VaultStart{}}}
+		p.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(p.party(p.self).Dir, options)), 0)
+		undo()
+	})
+	p.awaitSetup()
+	p.expectName(first)
 }
 
 func TestAnEnrolledNameHoldsBesideOneThatWasEdited(t *testing.T) {

@@ -11,11 +11,12 @@ After a takeover, a past row under a name that had come and gone by edits had al
 
 **Test.** `TestAnEditCanUndoARenameThatWasEnrolled` and `TestAnEnrolledNameHoldsBesideOneThatWasEdited`.
 
-**Cost.** By reading, a vault that is begun anew while the agent is stopped lacks the note, so that edit must be made again.
+**Cost.** A vault that is begun anew lacks the note. It needs none, since the rotation that begins it enrols the names of `region.json`. `TestAnEditThatUndidARenameOutlastsANewStartOfTheVault`
 
 ## Still open
 
 - An edited name outlasts an enrolment that only changes that name, since the file does not show which came first. Make the change in `region.json` too. `TestAnEnrolmentRenamesAUnitWhoseNameWasEdited`
 - The standby still lacks the name. Copy the live folder's old file into its `regions/`, or give the row the present name. `TestAStandbyKnowsANameThatCameAndWentByEdits`
+- An edit that undoes a rename after that rotation, and before the agent starts, is overwritten. An empty vault does not show that the agent ever ran on the new name. Make the edit again. `TestAnEditCanUndoARenameJustBeforeANewVaultBegins`
 
-No fix of either has been tried. Both need the vault to keep each edit of names. That record must be in pieces, and pruned, since one edit can rename every bus.
+No fix has been tried. The last needs the folder to keep what it last ran on. The first two need the vault to keep each edit of names. That record must be in pieces, and pruned, since one edit can rename every bus.
