@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
@@ -76,14 +75,32 @@ func TestAFileThatMayOrMayNotBeUnderTheProductsNewNumbersIsNotBid(t *testing.T) 
 }
 
 func TestARenumberedFileLosesNoFigureThatEqualsADroppedProducts(t *testing.T) {
-	if openbug.Expect(t, `has map\[2:80\] map\[\], want map\[1:30 2:80\]`) {
-		return
-	}
 	rewriting{threeProducts, twoProducts, []float64{30, 30, 80}, []float64{30, 80}}.play(t, func(a *amended) {
-		if r, _ := a.Open(a.open, false); r != nil { // it may sit out
-			a.expectReserves("map[1:30 2:80] map[]")
-		}
+		a.expectWarning("give those figures anew for zone 0 and product 1")
+		a.Restart()
+		a.sitOutTo(5, a.open-1)
+		a.Expect(a.Put(5, 0, obligation(0, 1, 30)), nil)
+		a.expectReserves("map[1:30 2:80] map[]")
 	})
+}
+
+func TestAFileLosesNoFigureThatMovesToANumberWhichWasGivenUpEarlier(t *testing.T) {
+	standing := threeProducts[2]
+	for name, between := range map[string][]grid.Product{"dropped": {spinning}, "replaced": {spinning, standing}} {
+		t.Run(name, func(t *testing.T) {
+			_, oldRows := owing(1, []float64{30, 30})
+			_, newRows := owing(1, []float64{0, 30})
+			a := newAmended(t, TwoBuses(), spinning, regulation)
+			a.Expect(a.WriteFile("obligations.csv", oldRows), nil)
+			a.enrol(0, TwoBuses(), between...)
+			a.expectReserves("map[1:30] map[]")
+			a.enrol(0, TwoBuses(), standing, spinning)
+			a.Expect(a.WriteFile("obligations.csv", newRows), nil)
+			a.sitOutTo(4, 1)
+			a.Expect(a.WriteFile("obligations.csv", newRows+"4,7,0,2,30\n"), nil)
+			a.expectReserves("map[2:30] map[]")
+		})
+	}
 }
 
 func TestInputsThatAreListedAndSentAgainPassToNoOtherProduct(t *testing.T) {

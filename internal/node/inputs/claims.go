@@ -171,8 +171,8 @@ func (c *course) touches(t topic) bool {
 	return false
 }
 
-// follow returns what some of the course's stages make of the claim of an input for an interval.
-func (c *course) follow(stages []*stage, held claim, t topic, interval uint64) claim {
+// follow returns what some of the course's stages make of the claim, under a key, of an input for an interval.
+func (c *course) follow(key string, stages []*stage, held claim, t topic, interval uint64) claim {
 	if held.Standing == counts {
 		if !c.touches(t) {
 			return held
@@ -181,6 +181,10 @@ func (c *course) follow(stages []*stage, held claim, t topic, interval uint64) c
 	}
 	for _, st := range stages {
 		held = held.after(st, t, interval)
+		// In a file that has been renumbered, the figure of what has moved there may look just like the old one.
+		if held.Standing == lapsed && key != givenClaimsKey && st.movesOnto(t, held.For) {
+			held = claim{Standing: doubted, Or: t.IDs}
+		}
 	}
 	return held
 }

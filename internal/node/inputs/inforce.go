@@ -57,7 +57,7 @@ func (c *contents) sieve(key string, at uint64) func(interval uint64, in grid.In
 	}
 	held, stages := c.claims(key), c.course.through(at)
 	return func(n uint64, in grid.Inputs) grid.Inputs {
-		return sift(in, func(t topic) bool { return c.course.follow(stages, held.of(t, n), t, n).Standing == counts })
+		return sift(in, func(t topic) bool { return c.course.follow(key, stages, held.of(t, n), t, n).Standing == counts })
 	}
 }
 

@@ -13,7 +13,7 @@ func (c claim) isNews(interval, now uint64) bool { return now < max(interval, c.
 
 // lapses describes the inputs that have lapsed since one interval, and have not been given again by another.
 func (s *Store) lapses(since, by uint64, fate string) []string {
-	isLapsed := func(c span) bool { return c.Standing == lapsed && c.Since >= since }
+	isLapsed := func(_ string, c span) bool { return c.Standing == lapsed && c.Since >= since }
 	return s.passedOver(by, isLapsed, "are from before a change of owner or meaning, and "+fate)
 }
 
@@ -21,18 +21,18 @@ func (s *Store) lapses(since, by uint64, fate string) []string {
 func (s *Store) overtaken() []string {
 	stages := s.course.stages
 	last := stages[len(stages)-1]
-	isOvertaken := func(c span) bool {
+	isOvertaken := func(key string, c span) bool {
 		if c.Standing != early || last.version < c.Version || !last.has(c.topic) {
 			return false
 		}
-		return s.course.follow(stages, c.claim, c.topic, c.First).Standing == early
+		return s.course.follow(key, stages, c.claim, c.topic, c.First).Standing == early
 	}
 	return s.passedOver(max(last.from, s.past()+1), isOvertaken,
 		"are for a change that was undone, and do not count for what has that number instead")
 }
 
 // passedOver describes those of some inputs for which nothing newer counts by an interval.
-func (s *Store) passedOver(by uint64, chosen func(span) bool, why string) (all []string) {
+func (s *Store) passedOver(by uint64, chosen func(key string, c span) bool, why string) (all []string) {
 	var newest map[topic]uint64
 	for _, key := range []string{givenClaimsKey, filedClaimsKey} {
 		cure := "give them again if they still hold"
@@ -41,7 +41,7 @@ func (s *Store) passedOver(by uint64, chosen func(span) bool, why string) (all [
 		}
 		for _, c := range s.spans(key) {
 			name := lists[c.List].name
-			if name == "telemetry" || !c.isNews(c.Last, s.past()) || !chosen(c) {
+			if name == "telemetry" || !c.isNews(c.Last, s.past()) || !chosen(key, c) {
 				continue
 			}
 			if newest == nil {
@@ -64,7 +64,7 @@ func (c *contents) newestCounting(by uint64) map[topic]uint64 {
 			if e.interval > by {
 				break
 			}
-			if c.course.follow(stages, held.of(e.topic, e.interval), e.topic, e.interval).Standing == counts {
+			if c.course.follow(key, stages, held.of(e.topic, e.interval), e.topic, e.interval).Standing == counts {
 				newest[e.topic] = max(newest[e.topic], e.interval)
 			}
 		}

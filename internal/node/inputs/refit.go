@@ -74,7 +74,7 @@ func (c *contents) advance(along *course, key string) (err error) {
 	stages := along.through(0)
 	present := stages[len(stages)-1]
 	c.reclaim(key, func(e entry, held claim) claim {
-		is, name := along.follow(stages, held, e.topic, e.interval), lists[e.List].name
+		is, name := along.follow(key, stages, held, e.topic, e.interval), lists[e.List].name
 		if is.Standing != misread || held.Standing == misread {
 			return is
 		}

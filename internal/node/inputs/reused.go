@@ -57,6 +57,16 @@ func (st *stage) movedTo(s subject, was *meaning) int {
 	return s.id
 }
 
+// movesOnto reports whether a stage gives the number of a topic's product or zone to one that had another number.
+func (st *stage) movesOnto(t topic, was [2]*meaning) bool {
+	for i, s := range t.subjects() {
+		if s.isMarkets() && was[i] != nil && st.of(s) != nil && st.hasMovedUp(s, was[i]) {
+			return true
+		}
+	}
+	return false
+}
+
 // unclaimedKey names the lists whose files may have rows that are older than the vault's claims.
 const unclaimedKey = "unclaimed"
 

@@ -39,7 +39,7 @@ func (c *contents) standingClaims(r *grid.Region, interval uint64) (all []span) 
 		if !e.isObligation() { // the file says for itself which unit is meant
 			requirement.IDs[0] = 0
 		}
-		return c.course.follow(c.course.through(interval), held.of(e.topic, 0), requirement, grid.MaxID)
+		return c.course.follow(standingClaimsKey, c.course.through(interval), held.of(e.topic, 0), requirement, grid.MaxID)
 	}
 	var before grid.Inputs
 	isNew, isEdit := c.course != nil && c.course.region != r, false
