@@ -22,12 +22,16 @@ const (
 // heldRoundingMW is the last digit of that limit, if the line has no rating.
 const heldRoundingMW = 1.2e-7
 
+// equivalentDigits is the share by which an equivalent may be off. Each bus that it leaves out adds a rounding: we have seen 6e-15.
+// This adds more than exactMW allows anyway only if an outage moves a line by tens of GW, or its gain is far above its factor.
+const equivalentDigits = 2e-14
+
 // refinedMW is how far a pair's flow by the equivalents may be from that by the whole grid.
 func refinedMW(under grid.Contingencies, factor, blur, outageMW float64) float64 {
 	if under.Format3 || within(MostRoundedFactor/2, factor) {
 		return 0
 	}
-	mw := lastDigits * max(math.Abs(blur), math.Abs(factor)) * math.Abs(outageMW)
+	mw := equivalentDigits * max(math.Abs(blur), math.Abs(factor)) * math.Abs(outageMW)
 	if !within(MostHeldFactor/2, factor) {
 		mw += 2 * heldRoundingMW
 	}

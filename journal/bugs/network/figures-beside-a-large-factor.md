@@ -16,7 +16,7 @@
 That price of $32 billion is now right to the cent, and the miss of $800 is $0.012. Of 2,056 dispatches of small grids that were tuned to within 10⁻³ to 10⁻⁷ of resonance, 11 were wrong.
 The first fix left 8, and both leave 4, which are two grids whose outage is not guarded against. The same number of intervals fail as before.
 
-**Cost.** Such an interval discloses all data. Agents still have only the equivalents, so they allow such a pair the difference: 2 × 10⁻¹⁵ of its flow times the outage's gain, and above a factor of 5,000 also 0.24 W times the factor.
+**Cost.** Such an interval discloses all data. Agents still have only the equivalents, so they allow such a pair the difference: 2 × 10⁻¹⁴ of its flow times the outage's gain, and above a factor of 5,000 also 0.24 W times the factor.
 
 **Test.** `TestALongPriceIsRightToTheCent`, `TestAPairWithAFactorOfMillionsIsRightBesideAHeldRegion`.
 

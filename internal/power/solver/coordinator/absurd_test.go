@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -12,9 +11,13 @@ import (
 // addRow joins two buses of a region by 600 lines in series, which together have 1,000 MW a radian and can carry
 // next to nothing after an outage. Once that is magnified, their shadow prices add up to over 15 digits.
 func addRow(r *grid.Region, from, to int, shiftMW float64) {
-	const lines, first = 600, 1000
+	addRowOf(r, 600, 1000, from, to, shiftMW)
+}
+
+func addRowOf(r *grid.Region, lines int, mwPerRad float64, from, to int, shiftMW float64) {
+	const first = 1000
 	for i := range lines {
-		l := grid.Branch{ID: first + i, From: first + i - 1, To: first + i, InService: true, MWPerRad: 1000 * lines, EmergencyMW: 1}
+		l := grid.Branch{ID: first + i, From: first + i - 1, To: first + i, InService: true, MWPerRad: mwPerRad * float64(lines), EmergencyMW: 1}
 		if i == 0 {
 			l.From = from
 		}
@@ -164,9 +167,6 @@ func TestACapacitorThatStallsTheSolveCostsOnlyItsOwnerAPlace(t *testing.T) {
 
 func TestARowThatACapacitorOverloadsIsPricedBesideAHeldRegion(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `left out: map\[1:the central solve failed`) {
-		return
-	}
 	p := newTestPool().centrally()
 	p.solve(t, withBystander(unratedThrough()))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -42,6 +43,37 @@ func TestAPairWithAFactorOfMillionsIsRightBesideAHeldRegion(t *testing.T) {
 		p.absent = map[int]bool{data[len(data)-1].ID: true}
 		p.solve(t, data)
 	}
+}
+
+// roundedRow has a row beside region 1's capacitor, whose many equal lines all round its equivalent the same way. Only the first has a rating.
+func roundedRow(lines int, factor float64) []*grid.Region {
+	const mwPerRad = 777.7
+	data := unratedThrough()
+	r := data[0]
+	r.Lines[0].MWPerRad = -1/(0.003*(1-1/(3*factor))) - mwPerRad
+	addRowOf(r, lines, mwPerRad, 1, 2, 1000*float64(lines))
+	for i := 2; i < len(r.Lines); i++ {
+		r.Lines[i].EmergencyMW = 0
+	}
+	return data
+}
+
+func TestAnEquivalentOfManyLinesLeavesNoRegionOutBesideALargeFactor(t *testing.T) {
+	t.Parallel()
+	for _, lines := range []int{200, 2000} {
+		for _, factor := range []float64{100, 1000} {
+			newTestPool().centrally().wantEveryPairPriced(t, roundedRow(lines, factor))
+		}
+	}
+}
+
+func TestAnEquivalentOfThousandsOfEqualLinesInARowLeavesNoRegionOut(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if openbug.Expect(t, `honest region 1 would be left out`) {
+		return
+	}
+	newTestPool().centrally().wantEveryPairPriced(t, roundedRow(5000, 1000))
 }
 
 // The factor is 90,000, at which the last bit of the capacitor is worth over $10.
