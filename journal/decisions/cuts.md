@@ -41,9 +41,14 @@ Every one of those 147 refusals is refused with the region's ties open too, as f
 - A unit that is moved is listed as a held surplus at one bus and a held shortage at another, at a price of 0. That publishes up to the whole of such a bus's enrolled injection.
 - Auditors see that cuts are within the enrolled capacities, and only witnesses that they were needed. So replicas that all lie can choose them, though not unlisted.
 
+## The referee
+
+A region's exchange may shrink with each island by itself. The referee once bounded only the sum over all islands. It so failed a right dispatch (seed 820 of `TestRiggedBidsBreakNoPromise`),
+in which a region exported to one island and lost 0.42 MW of its import from another. It would also have passed an exchange that grew in one island while another shrank. It now bounds each.
+
 ## Signed stand-ins
 
 A signed stand-in gives way only after an amendment that may have stranded it. A test on real processes found two that this missed, each of which had every interval refused.
 
-- Under limits that were already hard, the absent region retired a line, or more contingencies were guarded. Those count now, as does a neighbour's new enrolment: `TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits`. A change in a farther region does not, like an outage there.
+- Under limits that were already hard, the absent region retired a line, or more contingencies were guarded. Those count now: `TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits`. So does any member that joins, leaves or enrols anew, [however far away](../bugs/network/far-amendment-strands-a-held-region.md). An outage does not.
 - The region had signed a shortage, whose price the amendment took away. The refit now puts that load back, and what cannot be served is a cut: `TestAHeldShortageStopsNoPoolWhoseLimitsTurnHard`.

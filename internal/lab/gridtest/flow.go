@@ -35,6 +35,15 @@ type star struct {
 	total      float64
 }
 
+// Islands gives each bus, by ID, a number that it shares with the rest of its island.
+func Islands(regions []*grid.Region) map[int]int {
+	n, islandOf := assemble(regions), map[int]int{}
+	for id, at := range n.index {
+		islandOf[id] = n.island[at]
+	}
+	return islandOf
+}
+
 func assemble(regions []*grid.Region) *network {
 	n := &network{index: map[int]int{}, priceCap: map[int]float64{}, interfaces: assembleInterfaces(regions)}
 	var ends, inner []int

@@ -157,9 +157,44 @@ func TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits(t *testing.T) {
 		}
 		return 2
 	}
-	retires := Harm{"retires a line", func(w *world, _ *node) func() {
-		w.amend(&pool.Amendment{Reason: "one line less", Enrol: []*pool.Member{w.enrolment(w.agents[1], 3)}})
+	wantTheSpurCut(t, chorded(grid.Market{}, withASpur(lines), in(2, 2, Cut(Both)), in(3, 1, retiresALine(2))))
+}
+
+// retiresALine enrols a region as it is in interval 3.
+func retiresALine(region int) Harm {
+	return Harm{"retires a line", func(w *world, _ *node) func() {
+		w.amend(&pool.Amendment{Reason: "one line less", Enrol: []*pool.Member{w.enrolment(w.agents[region-1], 3)}})
 		return func() {}
 	}}
-	wantTheSpurCut(t, chorded(grid.Market{}, withASpur(lines), in(2, 2, Cut(Both)), in(3, 1, retires)))
+}
+
+// behindTwoRegions has region 7 import 60 MW through region 6, and through two lines of 50 MW in region 5. One is gone from some interval on.
+func behindTwoRegions(retired uint64, amends Harm) Scenario {
+	s := chorded(grid.Market{}, func(interval uint64, c *grid.Case, regionOf map[int]int) {
+		for i, loadMW := range []float64{0, 0, 60} {
+			c.Buses, regionOf[16+i] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16 + i, LoadMW: loadMW}}), 5+i
+		}
+		c.Gens = append(c.Gens, grid.Gen{ID: 11, Bus: 17, InService: true, MaxMW: 2, C1: 200}, grid.Gen{ID: 12, Bus: 18, InService: true, MaxMW: 200, C1: 900})
+		for _, ends := range [][2]int{{17, 18}, {16, 17}, {14, 16}, {14, 16}} {
+			addBranch(c, ends[0], ends[1])
+		}
+		c.Branches[21].LimitMW, c.Branches[22].LimitMW = 50, 50
+		if interval >= retired {
+			c.Branches = c.Branches[:22]
+		}
+	}, in(2, 7, Cut(Both)), in(3, 5, amends))
+	s.Regions = 7
+	return s
+}
+
+func TestAnAmendmentFarFromAnAbsentRegionStopsNoPoolWithHardLimits(t *testing.T) {
+	t.Parallel()
+	for wantMW, s := range map[float64]Scenario{8: behindTwoRegions(3, retiresALine(5)), 58: behindTwoRegions(math.MaxUint64, Leave)} {
+		t.Run(s.Faults[1].What.name, func(t *testing.T) {
+			o := play(t, s, covered(7, 1, 1, 1)).Intervals[4].Outcome
+			if cut := o.Parts[len(o.Parts)-1].Curtailed; len(cut) != 1 || math.Abs(cut[0].MW-wantMW) > 0.01 {
+				t.Errorf("the %g MW that cannot reach it are listed as %v", wantMW, cut)
+			}
+		})
+	}
 }

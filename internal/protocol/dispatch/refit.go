@@ -67,7 +67,7 @@ func (g *Holding) outdates(region int) bool {
 	}
 	was, is := g.then.Settings.Market, g.now.Settings.Market
 	return g.enrolsAnew(region) ||
-		g.strands(region) ||
+		g.strands() ||
 		was.Contingencies.On() != is.Contingencies.On() ||
 		!losesGensAlike(g.then, g.now, region) ||
 		!keepsProducts(was.Products, is.Products) ||
@@ -77,11 +77,11 @@ func (g *Holding) outdates(region int) bool {
 
 // strands reports whether amendments may have left no dispatch that can hold a region as it signed: they have
 // made some limit hard, or some is hard and they have changed the grid or what is guarded.
-func (g *Holding) strands(region int) bool {
+func (g *Holding) strands() bool {
 	hard := func(m grid.Market) []bool {
 		return []bool{m.ShortagePrice == 0, m.SurplusPrice == 0, m.LinePriceCap == 0, m.Contingencies.On() && m.ContingencyPriceCap == 0}
 	}
-	was, changed := hard(g.then.Settings.Market), g.changesLimits(region)
+	was, changed := hard(g.then.Settings.Market), g.changesLimits()
 	for kind, is := range hard(g.now.Settings.Market) {
 		if is && (changed || !was[kind]) {
 			return true
@@ -90,12 +90,12 @@ func (g *Holding) strands(region int) bool {
 	return false
 }
 
-// changesLimits reports whether a region's injections meet other limits than before, or reach them by other paths.
-func (g *Holding) changesLimits(region int) bool {
+// changesLimits reports whether held injections meet other limits than before, or reach them by other paths.
+// Their flows cross the whole pool, so any member counts, however far away.
+func (g *Holding) changesLimits() bool {
 	was, is := g.then.Settings.Market, g.now.Settings.Market
-	rebuilt := func(near int) bool { return g.then.Member(pool.Agent(near)) != nil && g.enrolsAnew(near) }
-	return losesNeighbour(g.then, g.now, pool.Agent(region)) ||
-		rebuilt(region) || slices.ContainsFunc(g.then.Member(pool.Agent(region)).Neighbours(), rebuilt) ||
+	changed := func(m *pool.Member) bool { return g.now.Member(m.Party) == nil || g.enrolsAnew(m.Party.ID) }
+	return len(g.then.Agents) != len(g.now.Agents) || slices.ContainsFunc(g.then.Agents, changed) ||
 		!was.Contingencies.Equal(is.Contingencies) ||
 		!slices.EqualFunc(was.Interfaces, is.Interfaces, grid.Interface.Equal)
 }
@@ -175,7 +175,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	if err != nil {
 		return kept, nil, err
 	}
-	r.GivesWay = r.GivesWay || g.strands(kept.Region)
+	r.GivesWay = r.GivesWay || g.strands()
 	if g.now.Settings.Market.ShortagePrice == 0 {
 		r.takeBack(&kept.Outputs.Shortages, 1)
 	}

@@ -10,25 +10,25 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// mayBeCut reports whether an absent region has no set points, or has them from a pool that had another grid around it, other contingencies or interfaces, or fewer hard limits.
+// mayBeCut reports whether an absent region has no set points, or has them from a pool that had another grid, other contingencies or interfaces, or fewer hard limits.
 func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
 	if roster.Format < 4 || p.Covered == 0 {
 		return roster.Format >= 4 && !roster.DeclaresTiesOpen(p.Region)
 	}
 	then, hard := f.roster(f.history[p.Covered].Head.Roster), hardLimits(roster)
-	changed := func(region int) bool {
-		was, is := then.Enrolled(region), roster.Enrolled(region)
-		return roster.Member(pool.Agent(region)) == nil || (was == nil) != (is == nil) || is != nil && was.Signature != is.Signature
+	changed := func(m *pool.Member) bool {
+		was, is := then.Enrolled(m.Party.ID), roster.Enrolled(m.Party.ID)
+		return roster.Member(m.Party) == nil || (was == nil) != (is == nil) || is != nil && was.Signature != is.Signature
 	}
 	was, is := then.Settings.Market, roster.Settings.Market
 	guardsAlike := was.Contingencies.Equal(is.Contingencies) && slices.EqualFunc(was.Interfaces, is.Interfaces, grid.Interface.Equal)
-	around := append([]int{p.Region}, then.Member(pool.Agent(p.Region)).Neighbours()...)
-	return hard != [4]bool{} && (hard != hardLimits(then) || !guardsAlike || slices.ContainsFunc(around, changed))
+	rebuilt := len(then.Agents) != len(roster.Agents) || slices.ContainsFunc(then.Agents, changed)
+	return hard != [4]bool{} && (hard != hardLimits(then) || !guardsAlike || rebuilt)
 }
 
 // checkCuts sees that what a part lists keeps a held region's units within the capacities that it enrolled, if it has no set points.
-// No other injection, nor the sum of all, may grow or turn round.
-func (f *facts) checkCuts(roster *pool.Roster, held *grid.Region, p *dispatch.Part) error {
+// No other injection, nor the sum of all in an island, may grow or turn round.
+func (f *facts) checkCuts(roster *pool.Roster, held *grid.Region, p *dispatch.Part, islandOf map[int]int) error {
 	heldMW, capacitiesMW, madeMW := map[int]float64{}, map[int]float64{}, map[int]float64{}
 	for _, b := range held.Buses {
 		heldMW[b.ID] = -b.LoadMW - b.ShuntMW
@@ -47,16 +47,22 @@ func (f *facts) checkCuts(roster *pool.Roster, held *grid.Region, p *dispatch.Pa
 	outside := func(mw, low, high float64) bool {
 		return mw < low-gridtest.ToleranceMW || mw > high+gridtest.ToleranceMW
 	}
-	cutMW, exchangeMW := 0.0, total(heldMW)+total(madeMW)
+	cutMW, exchangeMW := map[int]float64{}, map[int]float64{}
+	for _, b := range held.Buses {
+		exchangeMW[islandOf[b.ID]] += heldMW[b.ID] + madeMW[b.ID]
+	}
 	for _, v := range p.Curtailed {
 		restMW, unitsMW := heldMW[v.Bus], madeMW[v.Bus]
 		if outside(restMW+unitsMW+v.MW, min(restMW, 0)+min(unitsMW, 0), max(restMW, 0)+max(unitsMW, capacitiesMW[v.Bus])) {
 			return fmt.Errorf("bus %d is held at %g MW, and gives way by %g", v.Bus, restMW+unitsMW, v.MW)
 		}
-		cutMW -= v.MW
+		cutMW[islandOf[v.Bus]] -= v.MW
 	}
-	if outside(cutMW, min(exchangeMW, 0), max(exchangeMW, 0)) {
-		return fmt.Errorf("region %d is held at an export of %g MW, and %g of that is cut", p.Region, exchangeMW, cutMW)
+	for _, v := range p.Curtailed {
+		island := islandOf[v.Bus]
+		if mw := exchangeMW[island]; outside(cutMW[island], min(mw, 0), max(mw, 0)) {
+			return fmt.Errorf("region %d is held at an export of %g MW to the island of bus %d, and %g of that is cut", p.Region, mw, v.Bus, cutMW[island])
+		}
 	}
 	return nil
 }
