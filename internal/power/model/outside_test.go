@@ -25,6 +25,15 @@ func TestNoFigureForAnOutsideNetworkIsOutOfRange(t *testing.T) {
 	}
 }
 
+func TestNoRuledScheduleIsOutOfRange(t *testing.T) {
+	genuine := grid.Interchange{Network: 1, ExportMW: 30}
+	for _, x := range []grid.Interchange{genuine, {Network: 1, ExportMW: 2 * grid.MaxMW}, {ExportMW: 30}} {
+		if err := (&Outputs{Ruled: []grid.Interchange{x}}).Validate(); (err == nil) != (x == genuine) {
+			t.Errorf("%v: %v", x, err)
+		}
+	}
+}
+
 func TestBoundaryValuesWithAnotherRulingDoNotRepeatTheirSlice(t *testing.T) {
 	slice := &Slice{Ruling: grid.Ruling{TiesMW: []float64{30}}}
 	b := NewBoundary(&Equivalent{Region: 1}, slice, nil, nil)

@@ -27,6 +27,8 @@ func TestNoReportOfFormat3HasAPartOfARuling(t *testing.T) {
 		"a boundary": func(x *signed.Report) { x.Result.Boundary.Ratings.Outside.LoopMW = 1 },
 		"a stand-in": func(x *signed.Report) { x.Result.StandIn.Ratings.Outside.LoopMW = 1 },
 		"a ruling":   func(x *signed.Report) { x.Result.Boundary.Ruling.Firm.NetMW = 1 },
+		"a schedule": func(x *signed.Report) { x.Result.Outputs.Ruled = []grid.Interchange{{Network: 1, ExportMW: 5}} },
+		"a trade":    func(x *signed.Report) { x.Result.StandIn.Trade.Networks = p.Data(0).Outside },
 		"its shares": func(x *signed.Report) { x.Values.Disclosure = &model.Disclosure{Region: *p.Data(0)} },
 	} {
 		rep := pooltest.Copy(genuine)
