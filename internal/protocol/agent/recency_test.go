@@ -9,6 +9,9 @@ import (
 func TestOnlyAMajoritysFreshAnswersShowThatNothingWasMissed(t *testing.T) {
 	b := ready(t)
 	b.send(2, &message.Recency{Nonce: 7}) // unasked
+	if b.IsRecent() {
+		t.Fatal("it is sure before it has asked")
+	}
 	b.AskRecency(7)
 	b.send(1, &message.Recency{Nonce: 7}, &message.Recency{Nonce: 7})
 	b.send(2, &message.Recency{Nonce: 6})
