@@ -93,6 +93,8 @@ def encode_awards_and_losses(d: Json, r: Json) -> bytes:
 
 
 def encode_ruled(r: Json) -> bytes:
+    for s in r.get("ruled", []):
+        need(("network" in s) != ("link" in s) and 0 < s.get("network", 1) <= 2**30 and s.get("link", 1) > 0, "a schedule is not of one network or one link")
     return uint(2**20 + 1) + listed(r["ruled"], lambda s: uint(s.get("network") or 2**30 + s["link"]) + doubles(s["mw"])) if "ruled" in r else b""
 
 
@@ -159,9 +161,15 @@ def encode_member(m):
                      *(raw(m["keys"].get(k, "00" * size)) for k, size in sizes.items()), raw(m["signature"])])
 
 
+def equipment(members: Json, region: int) -> list[Any]:
+    return [members.get(f"agent-{region}", {}).get(k) for k in ("territory", "outside_model", "gateways")]
+
+
 class Roster:
-    def __init__(self, version, form, settings, members, before=None, first_interval=0):
+    def __init__(self, version, form, settings, members, before=None, first_interval=0, stand_ins=()):
         self.format = form
+        self.stand_ins = {s["region"] for s in stand_ins}  # the regions that have enrolled one, which lasts while their equipment does
+        self.stand_ins |= {r for r in (before.stand_ins if before else ()) if equipment(members, r) == equipment(before.members, r)}
         self.version, self.settings, self.members, self.first_interval = version, settings, members, first_interval
         self.regions = sorted(number(p) for p in members if p.startswith("agent"))
         self.replicas = [p for p in members if p.startswith("replica")]
@@ -191,7 +199,7 @@ class Pool:
         need(f["format"] in (3, 4), "the pool was not founded in format 3 or 4")
         name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member),
                       encode_stand_ins(f))
-        now = self.founding = Roster(1, f["format"], f["settings"], {m["party"]: m for m in f["members"]})
+        now = self.founding = Roster(1, f["format"], f["settings"], {m["party"]: m for m in f["members"]}, stand_ins=f.get("stand_ins", []))
         self.rosters, self.claims = {name: now}, set()
         for a in file["amendments"]:
             need((a["version"], a["parent"]) == (now.version + 1, name), "an amendment does not follow the last")
@@ -203,7 +211,7 @@ class Pool:
             need(len(consents) >= now.two_thirds, "an amendment lacks the consent of over two thirds")
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
             now = self.rosters[name] = Roster(a["version"], a.get("format", now.format), a.get("settings", now.settings),
-                                              kept | {m["party"]: m for m in a.get("enrol", [])}, now, a.get("first_interval", 0))
+                                              kept | {m["party"]: m for m in a.get("enrol", [])}, now, a.get("first_interval", 0), a.get("stand_ins", []))
 
     def committed(self, c, outcome):
         """Checks that enough voters have confirmed an outcome, all in one ballot."""
@@ -403,10 +411,23 @@ def listing(d, r):
     return listed(constraints, lambda c: uint(*limit(c)) + shadow_price(c["shadow_price"]) + any_size(over.pop(limit(c), 0))) + uint(*counts)
 
 
+def check_undispatched(d: Json, r: Json, roster: Roster) -> None:
+    """Such a region has no set points. It has a load, prices and cuts only by its enrolled stand-in, or its gateways."""
+    region = r["region"]
+    own = {name: [e for e in d.get(name, []) if e["region"] == region] for name in ("generators", "obligations", "buses", "constraints", "violations", "exchanges")}
+    signed = [v for v in own["violations"] if v["kind"] in ("shortage", "surplus") and not v.get("held") and v.get("apart_from_links_mw") != 0]
+    need(not (own["generators"] or own["obligations"] or signed or r["cost"] or r.get("loss_mw")), f"region {region} is undispatched, and has outputs")
+    if region not in roster.stand_ins:
+        need("ruled" not in r and ("gateways" in roster.members[f"agent-{region}"] or not (r["load_mw"] or any(own.values()))),
+             f"region {region} is undispatched with no stand-in, and has figures")
+
+
 def leaf(d, r, roster):
     region, absent, lists = r["region"], r["region"] in d["absent"], {}
     land = roster.members[f"agent-{region}"]["territory"]
     need(r["covered"] < d["interval"] if absent else r["covered"] == d["interval"], "it misstates who is absent")
+    if not r["covered"]:
+        check_undispatched(d, r, roster)
     for name, key, field in (("generators", "gen", "mw"), ("buses", "bus", "lmp"), ("constraints", "branch", "shadow_price")):
         own = [e for e in d[name] if e["region"] == region and not on_a_sum(e)]
         need(name == "constraints" or absent or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")

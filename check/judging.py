@@ -3,6 +3,7 @@ import copy
 import importlib.machinery
 import importlib.util
 import math
+from typing import Any
 
 SHUNT = 4  # the column of a bus's GS, which counts as load in every interval
 
@@ -20,6 +21,18 @@ def posed(workload, dispatch):
         lessened.bus[workload.index[v["bus"]], SHUNT] -= v["mw"] if v["kind"] == "shortage" else -v["mw"]
     return lessened, dispatch | {"violations": [v for v in dispatch["violations"] if not v.get("held")],
                                  "penalty": dispatch["penalty"] - sum(v["mw"] * v["price"] for v in held)}
+
+
+def guessed(judge: Any, workload: Any, regions: set[int]) -> list[dict[str, Any]]:
+    """The outputs of some regions' enrolled stand-ins. Each piece serves its own load, with every unit at the same share of its pmax."""
+    if not regions:
+        return []
+    w, np, base = workload, judge.np, judge.Grid(workload, 0)
+    piece = w.islands(w.in_service(0) & (w.region[w.fr] == w.region[w.to]))
+    most = base.pmax.clip(0)
+    load, capacity = np.bincount(piece, base.load), np.bincount(piece[w.at], most, piece.max() + 1)
+    mw = most * (load / capacity.clip(1e-9)).clip(0, 1)[piece[w.at]]
+    return [{"gen": i + 1, "mw": float(mw[i]), "pmax": float(most[i])} for i in np.flatnonzero(np.isin(w.region[w.at], list(regions))).tolist()]
 
 
 def in_force(judge, workload, dispatch):
