@@ -42,6 +42,20 @@ func TestARerunHoldsALateFounderAsItEnrolled(t *testing.T) {
 	}
 }
 
+func TestARerunCountsALateFoundersPartOfASharedInterface(t *testing.T) {
+	p := pooltest.New(4, 3)
+	shared := grid.Interface{ID: 1, Branches: []int{p.Regions[1].Lines[0].ID, p.Regions[3].Lines[0].ID}}
+	p.SetMarket(grid.Market{Interfaces: []grid.Interface{shared}})
+	for _, i := range []int{1, 3} {
+		own := grid.Interface{ID: 1, Branches: []int{p.Regions[i].Lines[0].ID}}
+		p.Regions[i].Interfaces = []grid.LimitedInterface{{Interface: own, MinMW: -5, MaxMW: 5}}
+	}
+	key := p.EnrolStandIn(2)
+	c := &Case{pool: p.Pool, roster: p.Pool.Current(), saved: p.Save(2), data: []*grid.Region{p.Regions[0], {ID: 2}, p.Regions[2], p.Regions[3]}}
+	c.keys = []keySource{func(*pool.EnrolledStandIn) (pool.Hash, bool) { return key, true }}
+	pooltest.Expect(t, "the rerun", pooltest.ErrorOf(c.Solve(t.Context(), nil)), "")
+}
+
 func TestARerunIsNotUnderTheMarketInWhichItsFirstRegionLastBid(t *testing.T) {
 	regions, market := twoRings(), grid.Market{Penalties: grid.DefaultMarket().Penalties}
 	p := pooltest.NewOn(regions, market)

@@ -149,6 +149,20 @@ func TestAHeldShortageStopsNoPoolWhoseLimitsTurnHard(t *testing.T) {
 	wantTheSpurCut(t, chorded(grid.DefaultMarket(), withASpur(func(uint64) int { return 1 }), in(2, 2, Cut(Both)), in(3, 1, NewMarket(grid.Market{}))))
 }
 
+func TestAHeldSurplusStopsNoPoolWhoseLimitsTurnHard(t *testing.T) {
+	t.Parallel()
+	exporting := func(interval uint64, c *grid.Case, regionOf map[int]int) {
+		withASpur(func(uint64) int { return 1 })(interval, c, regionOf)
+		c.Buses[15].LoadMW *= -1
+	}
+	market := grid.DefaultMarket()
+	market.LinePriceCap = 2 * market.SurplusPrice
+	r := play(t, chorded(market, exporting, in(2, 2, Cut(Both)), in(3, 1, NewMarket(grid.Market{}))), covered(2, 1, 1, 1))
+	if was, is := r.Intervals[2].Outcome.Parts[1], r.Intervals[4].Outcome.Parts[1]; len(was.Outputs.Surpluses) != 1 || len(is.Outputs.Surpluses) > 0 || len(is.Curtailed) == 0 {
+		t.Errorf("the surpluses %v become %v, and the cuts %v", was.Outputs.Surpluses, is.Outputs.Surpluses, is.Curtailed)
+	}
+}
+
 func TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits(t *testing.T) {
 	t.Parallel()
 	lines := func(interval uint64) int {

@@ -34,16 +34,9 @@ func rescheduled(held model.Outputs, s *model.StandIn, b *model.Boundary) model.
 }
 
 // checkRescheduled is the part of repeats that needs the stand-in open, if that has a trade with the outside.
-func (h *Held) checkRescheduled(g *Holding, now *Inclusion, s *model.StandIn) error {
-	if s.Trade.IsZero() {
-		return nil
-	}
-	part := Part{Region: now.Leaf.Region, Covered: now.Leaf.Covered, Outputs: h.Outputs}
-	if h.Basis != nil {
-		part, _, _ = g.Refit(part, h.Basis) // repeats has seen that it succeeds
-	}
-	if now.Leaf.Outputs != QuantitiesDigest(new(rescheduled(part.Outputs, s, &now.Boundary))) {
-		return fmt.Errorf("absent region %d is not held as it last signed, on the schedules that were ruled for the outside", part.Region)
+func checkRescheduled(now *Leaf, s *model.StandIn, due *model.Outputs) error {
+	if !s.Trade.IsZero() && now.Outputs != QuantitiesDigest(due) {
+		return fmt.Errorf("absent region %d is not held as it last signed, on the schedules that were ruled for the outside", now.Region)
 	}
 	return nil
 }

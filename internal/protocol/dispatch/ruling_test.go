@@ -136,3 +136,33 @@ func TestAHeldCutOfAScheduleGoesWithThatSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditorPassesAHeldSurplusThatWentWithItsSchedule(t *testing.T) {
+	for _, mw := range []float64{-9000, 9000} {
+		p := pooltest.NewOn(pooltest.AlongAnOutside(mw, mw, mw), grid.Market{Penalties: grid.DefaultMarket().Penalties})
+		before := p.Open().Save()
+		p.Regions = pooltest.AlongAnOutside(0, 0, 0)
+		run := p.Open(2).Finish()
+		final := run.Final()
+		d, held := final.Draft, run.AuditReply(final, &dispatch.AuditRequest{Region: 2}).Held
+		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), before.Head, []int{2})
+		_, err := held.Open(holding, &dispatch.Inclusion{Leaf: d.Parts[1].Leaf(), Boundary: d.Boundaries[1]})
+		pooltest.Expect(t, "the true part", err, "")
+	}
+}
+
+func TestAScheduleStaysWhenItsLastHolderGoesDown(t *testing.T) {
+	if openbug.Expect(t, "the pool's load moves by") {
+		return
+	}
+	p := pooltest.NewOn(pooltest.AlongAnOutside(30, 30, 30), grid.DefaultMarket())
+	p.Open().Save()
+	p.Regions = pooltest.AlongAnOutside(0, 0, 0)
+	before, movedMW := p.Open(1, 2).Save(), 0.0
+	for i, part := range p.Open(1, 2, 3).Save().Parts {
+		movedMW += part.Outputs.LoadMW - before.Parts[i].Outputs.LoadMW
+	}
+	if math.Abs(movedMW) > 0.01 {
+		t.Errorf("nobody has given another schedule, and the pool's load moves by %g MW", movedMW)
+	}
+}
