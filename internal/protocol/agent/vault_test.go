@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -42,5 +43,24 @@ func TestAWriteNeitherDelaysAnAnswerNorWaitsLongForOne(t *testing.T) {
 	b.now = b.now.Add(limits.InFlight)
 	if !b.offers() {
 		t.Error("a silent leader holds up a write")
+	}
+}
+
+func TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes(t *testing.T) {
+	b, book := ready(t), &counted{made: 1}
+	b.cfg.Book = book
+	b.now = b.p.Pool.Current().Settings.Opening(2)
+	b.vault.syncs.longest = 2 * time.Second
+	b.Receive(b.now, 1, decision(b.run.Save(), 0))
+	if b.offers() || b.Status().Open != 2 {
+		t.Fatal("the opening report waits for the vault's sync")
+	}
+	if !b.offers() {
+		t.Fatal("a kill after the seal would lose what was bid")
+	}
+	book.made++
+	b.line.pause() // as after each answer
+	if b.offers() || b.offers() {
+		t.Error("a later round waits for the vault's sync")
 	}
 }
