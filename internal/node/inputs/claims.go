@@ -101,11 +101,16 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 	case fate == renumbered:
 		c.Standing = misread
 	case c.Standing == early: // its amendment was undone, and may be made again
+	case fate == gone && !st.standIn && st.successorOf(of, c.For[0]) != 0: // it may only have got another number
+		if lists[t.List].name == "flows" {
+			return c.lapsingAt(st)
+		}
+		return claim{Standing: doubted, Or: [2]int{st.successorOf(of, c.For[0])}}
 	case fate == gone:
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out
 		return c.lapsingAt(st)
-	case lists[t.List].name == "flows" && st.numberOf(of.noun, c.For[0]) == 0:
+	case lists[t.List].name == "flows" && (st.numberOf(of.noun, c.For[0]) == 0 || st.turns(t, c.For)):
 		// Both ends of every tie have a loss point, so moving one tie must not have two regions sit out.
 		return c.lapsingAt(st)
 	default:
@@ -336,19 +341,24 @@ func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
 // claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
 // each time, and that says nothing new of the rows that were there before.
 func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
+	namesakes := namesakesIn(c.spans(filedClaimsKey))
 	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
 		if former, has := f.Former[int(e.interval)]; has && e.isAmong(former) && !e.isAmong(f.Rows[int(e.interval)]) {
 			return c.course.formerClaim(held)
 		}
 		is := c.course.newClaim(e.topic, e.interval)
-		if held == is || held.Standing == misread || !e.isAmong(earlier[e.interval].Inputs) {
+		if held == is && len(namesakes) == 0 {
 			return is
 		}
+		var named *meaning
+		if source, offered := f.Sources[lists[e.List].name]; offered && source.names(e.subjects()[0]) {
+			named = cmp.Or(is.For[0], c.course.noted.of(e.subjects()[0]))
+		}
+		if held.Standing == misread || !e.isAmong(earlier[e.interval].Inputs) {
+			return namesakes.claimOf(e, named, earlier[e.interval].Inputs, c.course.at(0), is)
+		}
 		// A row that names something else is new, though its number and its figures are the same.
-		source, offered := f.Sources[lists[e.List].name]
-		s := e.subjects()[0]
-		namesAnother := offered && source.names(s) && hasAnotherName(s.noun, held.For[0], cmp.Or(is.For[0], c.course.noted.of(s)))
-		if held.Standing == early && namesAnother {
+		if held.namesAnother(lists[e.List].noun, named) {
 			return is
 		}
 		return held

@@ -183,7 +183,7 @@ func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
 		switch {
 		case st.missed && st.of(s) != nil:
 			f = stays
-		case f == stays && was[i] != nil && st.hasMovedUp(s, was[i]):
+		case f == stays && was[i] != nil && (st.hasMovedUp(s, was[i]) || st.turns(t, was)):
 			f = replaced
 		}
 		if f > worst {
@@ -195,6 +195,11 @@ func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
 
 // shifts reports whether a stage gives a topic's equipment the number of a twin, or its number to a twin.
 func (st *stage) shifts(t topic) bool { return st.shifted[t.subjects()[0]] }
+
+// turns reports whether a stage gives the other sign to a loss point.
+func (st *stage) turns(t topic, was [2]*meaning) bool {
+	return lists[t.List].name == "flows" && st.of(t.subjects()[0]).isTurnedFrom(was[0])
+}
 
 // has reports whether a topic's numbers are in use.
 func (st *stage) has(t topic) bool {
@@ -229,6 +234,20 @@ func (st *stage) corrects(s subject, announced *meaning) bool {
 		return false
 	}
 	return st.numberOf(s.noun, announced) == 0
+}
+
+// successorOf is the lowest number that a stage gives to a branch which is new in the place of one with no name, or 0.
+func (st *stage) successorOf(s subject, was *meaning) int {
+	if s.noun != "branch" || was == nil || was.Name != "" {
+		return 0
+	}
+	for _, id := range slices.Sorted(maps.Keys(st.numbering[s.noun])) {
+		isThere := func(n numbering) bool { m := n[s.noun][id]; return m != nil && slices.Equal(m.At, was.At) }
+		if isThere(st.numbering) && !isThere(st.before) {
+			return id
+		}
+	}
+	return 0
 }
 
 // numberOf is the lowest number under which a stage has something, or 0.

@@ -3,6 +3,7 @@ package inputs
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -32,6 +33,8 @@ type list struct {
 	join   func(to, from *grid.Inputs)
 	// has reports whether some inputs have an entry that is equal to one of others'.
 	has func(in, others *grid.Inputs, entry int) bool
+	// figures encodes an entry about a unit or a branch as if that had the number 0.
+	figures func(in *grid.Inputs, entry int) string
 }
 
 const listCount = schedule.FileCount
@@ -113,6 +116,11 @@ func listAbout[T any](name, noun string, code func(*wire.Coder, *T), field func(
 		has: func(in, others *grid.Inputs, entry int) bool {
 			other := (*field(others))[entry]
 			return slices.ContainsFunc(*field(in), func(e T) bool { return topic(e) == topic(other) && bytes.Equal(encoded(e), encoded(other)) })
+		},
+		figures: func(in *grid.Inputs, at int) string {
+			entry := (*field(in))[at]
+			reflect.ValueOf(&entry).Elem().FieldByName(map[string]string{"generator": "Gen", "branch": "Branch"}[noun]).SetZero()
+			return string(encoded(entry))
 		},
 		ids: func(in *grid.Inputs) (ids []int) {
 			for _, entry := range *field(in) {

@@ -31,6 +31,8 @@ type meaning struct {
 	At []int `json:"at,omitempty"`
 	// Kind is a gateway's model of the outside, or a product's direction. Nothing keeps its identity without it.
 	Kind string `json:"kind,omitempty"`
+	// From is the end of a branch at which its flow counts as positive, or 0 if that is not known.
+	From int `json:"from,omitempty"`
 	// ModelMW is the load that the model gives a gateway.
 	ModelMW *float64 `json:"model_mw,omitempty"`
 }
@@ -73,7 +75,7 @@ func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
 		n.add("generator", g.ID, unit)
 	}
 	addBranch := func(b grid.Branch) {
-		n.add("branch", b.ID, meaning{Name: r.Names.Branches.Of(b.ID), At: []int{min(b.From, b.To), max(b.From, b.To)}})
+		n.add("branch", b.ID, meaning{Name: r.Names.Branches.Of(b.ID), At: []int{min(b.From, b.To), max(b.From, b.To)}, From: b.From})
 	}
 	for _, line := range r.Lines {
 		addBranch(line)
@@ -183,6 +185,12 @@ func isSame(noun string, was, is *meaning) bool {
 
 func (m *meaning) touches(other *meaning) bool {
 	return slices.ContainsFunc(m.At, func(id int) bool { return slices.Contains(other.At, id) })
+}
+
+// isTurnedFrom reports whether a branch that has kept an end now runs the other way from that.
+func (m *meaning) isTurnedFrom(was *meaning) bool {
+	endsAt := func(branch *meaning, bus int) bool { return branch.From != bus && slices.Contains(branch.At, bus) }
+	return m != nil && was != nil && m.From != 0 && was.From != 0 && (endsAt(m, was.From) || endsAt(was, m.From))
 }
 
 // isCalledAs reports whether two things have the same name or, for want of one, the same place.

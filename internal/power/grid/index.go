@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 )
 
@@ -35,18 +36,22 @@ func (d *Directory) OrElse(other *Directory) *Directory {
 func (l NameList) index(kind string) Index {
 	x := Index{kind, make(map[string][]int, len(l))}
 	for _, n := range l {
-		forms := []string{n.Name}
-		if open := strings.LastIndex(n.Name, " ("); open > 0 && strings.HasSuffix(n.Name, ")") {
-			forms = append(forms, n.Name[:open], n.Name[open+2:len(n.Name)-1])
-		}
-		for _, form := range forms {
-			form = foldName(form)
-			if known := x.numbers[form]; form != "" && (len(known) == 0 || known[len(known)-1] != n.ID) {
+		for _, form := range NameForms(n.Name) {
+			if known := x.numbers[form]; len(known) == 0 || known[len(known)-1] != n.ID {
 				x.numbers[form] = append(known, n.ID)
 			}
 		}
 	}
 	return x
+}
+
+// NameForms lists the ways in which an input may give a name, but for capitals and blanks.
+func NameForms(name string) []string {
+	forms := []string{foldName(name)}
+	if open := strings.LastIndex(name, " ("); open > 0 && strings.HasSuffix(name, ")") {
+		forms = append(forms, foldName(name[:open]), foldName(name[open+2:len(name)-1]))
+	}
+	return slices.DeleteFunc(forms, func(form string) bool { return form == "" })
 }
 
 func foldName(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }

@@ -10,4 +10,4 @@
 
 **Test.** `TestANameInAFileMeansWhatItDoesInItsRowsInterval`.
 
-**Cost.** A past row goes by the present file's names, so it follows a name to its new bearer.
+**Cost.** A past row goes by the present file's names, so it [followed a name to its new bearer](rows-and-namesakes.md).
