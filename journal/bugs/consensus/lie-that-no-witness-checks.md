@@ -29,3 +29,13 @@ The rig looks for a proof on the links, and none was ever sent again, even to th
 An agent keeps its slices only in memory, and only until the interval ends. With an even seed the rig kills every agent too, from 0 to 0.1 s after the lie is sent, and still asks for a proof. One such run passed, and another
 left 3 of 4 skews unnamed. No design can always pass that: a party that is killed before the lie reaches its disk restarts just as under an honest leader. [Storing at once](evidence-that-is-lost.md) would narrow the gap, and failed.
 `TestALieToAllIsNamedThoughEveryPartyCrashesBeforeItIsChecked` is expected to fail.
+
+**The even seeds, traced.** Seed 7302, with a round trip of 20 ms and 13 regions on two cores, left all 4 skews and 3 of 8 equivocations unnamed. No lie was certified, nobody else was named, and every interval was saved.
+
+- The rig draws a wait of 0, 10, 20, 40 or 100 ms. It counts from the first frame that the attacker holds back, and the skews left the attacker 2 to 70 ms after that, with 10 ms still to travel.
+  So at the first two waits the parties are due to be killed before a lie can reach them, whatever they would store.
+- It excuses an equivocation, whose victims it has marked as hindered. It does not excuse a skew, since it takes the two killed witnesses for victims that were well.
+- In the simulator, a skew of round 1 goes unnamed if everyone is killed 5, 10 or 20 ms after it is sent, and is named at 30, 40, 60, 100 and 200 ms.
+
+A header on disk proves no skew, so agents would have to store each slice, or witnesses each round, on arrival. That is a sync in every round, which cost an interval on slow disks when agents stored only headers.
+It would gain only the time of a witness's check. We did not build it.
