@@ -130,3 +130,32 @@ func TestAWrongLoadDoesNotGetInOverAForecast(t *testing.T) {
 		f.Expect(f.Put(n, 0, Load(1, 80)), inputs.ErrBeyondBound)
 	}
 }
+
+func TestAPastRowForEquipmentThatIsToComeIsHeldToTheBounds(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.Rules.InputBounds = grid.InputBounds{MaxLoadMW: 100, MaxJumpMW: 5}
+	a.Restart()
+	a.runTo(3)
+	a.enrol(6, changed(plant))
+	a.Expect(a.Put(6, 0, grid.Inputs{Offers: plantsNeeds.Offers}), nil)
+	a.Expect(a.WriteLoads("1,50,30000\n"), inputs.ErrBeyondBound)
+	a.Expect(a.WriteLoads("1,50,30\n"), nil)
+	a.runTo(6)
+	a.expectBid(`"mw":30}`)
+}
+
+func TestALoadThatFormat3sProgramTurnedAwayStaysOut(t *testing.T) {
+	for _, interval := range []int{2, 3, 5} {
+		f := newBounded(t)
+		f.Expect(f.WriteLoads("1,1,50\nend\n"), nil)
+		f.Dispatch(1)
+		f.Expect(f.WriteLoads(fmt.Sprintf("1,1,50\n%d,1,80\nend\n", interval)), inputs.ErrBeyondBound)
+		for n := uint64(2); n <= 12; n++ {
+			f.Dispatch(n)
+		}
+		f.Forget("refused") // which that program does not note
+		f.Restart()
+		f.Expect(f.WriteFile("outages.csv", "interval,branch,status\nend\n"), inputs.ErrBeyondBound)
+		f.Expect(f.WriteLoads("1,1,50\n2,1,53\nend\n"), nil)
+	}
+}

@@ -76,3 +76,14 @@ func TestARegionStaysInThoughNobodySaysWhatAnInputIsFor(t *testing.T) {
 	a.enrol(3, withLine8(1, 4))
 	a.runTo(4)
 }
+
+func TestAPastRowKeepsOutNoFileOnceAnotherUnitSharesItsName(t *testing.T) {
+	if openbug.Expect(t, `"Gas" could be generator 6 or generator 7`) {
+		return
+	}
+	a := newAmended(t, changed(namedUnit(6, 1, "Gas")))
+	a.Expect(a.WriteFile("offers.csv", limitsHeader+"1,Gas,0,17\n"), nil)
+	a.runTo(3)
+	a.enrol(0, changed(namedUnit(6, 1, "Gas"), namedUnit(7, 2, "Gas")))
+	a.Expect(a.WriteLoads("3,1,12\n"), nil)
+}

@@ -76,12 +76,16 @@ func (s *Store) keepVerdict(digest []byte, reason error) {
 
 // earlierVerdict says why the files were turned away before this start, if they were.
 // They then stay so, as if the agent had never stopped.
-func (s *Store) earlierVerdict(sources map[string]Source) error {
+func (s *Store) earlierVerdict(j judgement) error {
 	var v verdict
-	if s.state != awaitingFiles || !s.noted(verdictKey, &v) || !slices.Equal(v.Of, s.digest(sources)) {
+	if s.state != awaitingFiles || !s.noted(verdictKey, &v) || !slices.Equal(v.Of, s.digest(j.sources)) {
 		return nil
 	}
 	s.folder.outOfBounds, s.folder.retryAfter = v.Since, v.RetryAfter
+	if s.notes[refusedKey] == nil && v.RetryAfter == 0 { // format 3's program noted no jumps
+		next := s.judged(j)
+		s.noteRefusals(s.checkFileBounds(next.filesAt, period{first: v.Since, last: grid.MaxID}.intervalsOf(next.files())))
+	}
 	return errors.New(v.Reason)
 }
 

@@ -11,3 +11,8 @@
 **Test.** `TestANameInAFileMeansWhatItDoesInItsRowsInterval`.
 
 **Cost.** A past row goes by the present file's names, so it [followed a name to its new bearer](rows-and-namesakes.md).
+
+## Still open
+
+If a new unit shares the name of one that stays, a past row under that name is ambiguous, and all the files are rejected. `inputs.problem` names the row, but nothing warns beforehand. Give it the unit's number.
+A test of the files found it. No fix has been tried: the row would have to be read by the file of its own interval, which the agent may no longer have. `TestAPastRowKeepsOutNoFileOnceAnotherUnitSharesItsName`
