@@ -184,7 +184,9 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	}
 	r.takeEquipment(g.then)
 	if g.enrolsAnew(kept.Region) {
-		r.TakeChanges(g.earlier(kept.Region, b), r.enrolled)
+		earlier := g.earlier(kept.Region, b)
+		r.TakeChanges(earlier, r.enrolled)
+		r.takeOutsideLinks(earlier, b.Signed, &kept.Outputs)
 	}
 	r.takeSecurity(g.then.Settings.Market.Contingencies)
 	setPointsMW := kept.Outputs.SetPointsMW()

@@ -114,7 +114,18 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
 		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
 	}
-	return b.checkSums(part, err == nil && o.Last() != b.Interval && hadOtherProducts(p, roster))
+	held := err == nil && o.Last() != b.Interval
+	return b.checkSums(part, held && hadOtherProducts(p, roster), held && b.mayHaveOtherLinks(p, roster))
+}
+
+// mayHaveOtherLinks reports whether a region that is held under a roster may have retired or built a link from the outside since it bid.
+func (b *Bid) mayHaveOtherLinks(p *pool.Pool, r *pool.Roster) bool {
+	if len(b.Data.Outside) > 0 || r.Enrolled(b.Region) == nil {
+		return false
+	}
+	first, _ := p.Version(1)
+	mayRetire := len(b.Data.OutsideLinks) > 0 && first.Enrolled(b.Region) != r.Enrolled(b.Region)
+	return mayRetire || !r.Member(pool.Agent(b.Region)).Territory.Equal(new(pool.TerritoryOf(b.Data)))
 }
 
 // hadOtherProducts reports whether a region that is held under a roster may have lost some of its awards to an amendment.
@@ -129,7 +140,8 @@ func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
 
 // checkSums catches a region that committed to one story, and signed the load or the cost of another.
 // A part that has lost awards keeps the cost that was signed, which may be more by as much as was offered of those.
-func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards bool) error {
+// One that may have gained or lost a link from the outside has another load, which no bid shows.
+func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards, mayHaveOtherLinks bool) error {
 	var loadMW, sizeMW, costPerH, sizePerH float64
 	for _, bus := range b.Data.Buses {
 		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
@@ -157,6 +169,9 @@ func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards bool) error {
 	costPerH = min(max(part.Outputs.CostPerH, costPerH), costPerH+lostPerH)
 	own := b.Data.Trade()
 	loadMW += own.On(part.Outputs.Ruled).LoadMW() - own.LoadMW()
+	if mayHaveOtherLinks {
+		loadMW = part.Outputs.LoadMW
+	}
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
 	if out := &part.Outputs; differs(loadMW, out.LoadMW, sizeMW) || differs(costPerH, out.CostPerH, sizePerH) {
 		return fmt.Errorf("region %d committed to it, with %.3f MW of load at a cost of $%.2f/h, but signed for %.3f MW at $%.2f/h",

@@ -1,0 +1,100 @@
+package dispatch_test
+
+import (
+	"math"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+// endOfALink is a pool whose region 4, which holds no gateway, can be the end of a link from the outside.
+type endOfALink struct {
+	*pooltest.Pool
+	keys    [2]pool.Hash // the newest first
+	part    dispatch.Part
+	standIn *model.Frozen
+}
+
+// enrol has the link bring some MW to one of the region's two buses, or be gone if that is 0. The region also builds a line.
+func (p *endOfALink) enrol(at int, mw float64) {
+	r := p.Regions[3]
+	r.OutsideLinks, r.Buses[0].ShuntMW, r.Buses[1].ShuntMW = nil, 0, 0
+	if mw != 0 {
+		link := grid.CaseLink{ID: 1, From: 901, To: r.Buses[at].ID, InService: true, MaxMW: 100}
+		l := grid.OutsideLink{Link: link.Between(11, 4), ScheduledMW: mw}
+		l.Ends[0].Network, l.Ends[1].Shares = 11, []grid.Gateway{{Bus: link.To, Share: 1}}
+		r.OutsideLinks, r.Buses[at].ShuntMW = []grid.OutsideLink{l}, -mw
+	}
+	line := r.Lines[0]
+	line.ID = 200 + len(r.Lines)
+	r.Lines = append(r.Lines, line)
+	p.keys = [2]pool.Hash{p.EnrolStandIn(4), p.keys[0]}
+}
+
+// refit returns the region's stand-in as a dispatch after the newest enrolment uses it, and keeps what that dispatch would.
+func (p *endOfALink) refit(t *testing.T) *model.StandIn {
+	t.Helper()
+	r := p.Pool.Pool.Current()
+	g, _ := dispatch.NewHolding(p.Pool.Pool, r, p.Latest().Head, []int{4})
+	part, f, err := g.Refit(p.part, &dispatch.Basis{Signed: p.standIn, Key: p.keys[0], EarlierKey: p.keys[1]})
+	pooltest.Expect(t, "the refit", err, "")
+	s, err := dispatch.OpenStandIn(r, 4, f)
+	pooltest.Expect(t, "opening it", err, "")
+	s = interior.Rescheduled(s, grid.Ruling{})
+	part.Outputs = part.Outputs.Rescheduled(f, &s.Frozen)
+	p.part, p.standIn = part, f
+	p.Save(4)
+	return s
+}
+
+func heldAtTheEndOfALink(mw float64) *endOfALink {
+	p := &endOfALink{Pool: pooltest.NewOn(pooltest.Regions(4, 2), grid.Market{Penalties: grid.DefaultMarket().Penalties})}
+	p.enrol(0, mw)
+	saved := p.Open().Save()
+	p.part, p.standIn = saved.Parts[3], p.StandIns(saved)[3]
+	return p
+}
+
+func TestAHeldRegionFollowsALinkFromTheOutsideThatIsRetiredOrBuilt(t *testing.T) {
+	for _, figuresMW := range [][]float64{{8, 8, 0, 0, 5}, {0, 8, 8, 0}} {
+		p := heldAtTheEndOfALink(figuresMW[0])
+		madeMW := p.part.Outputs.Gens[0].MW
+		for _, mw := range figuresMW[1:] {
+			p.enrol(0, mw)
+			s, loadMW := p.refit(t), 20-mw
+			if exportMW := s.BusMW[0] + s.BusMW[1]; math.Abs(exportMW+loadMW-madeMW) > 0.001 || math.Abs(p.part.Outputs.LoadMW-loadMW) > 0.001 {
+				t.Errorf("it makes %g MW and the link brings %g, yet it exports %g and lists a load of %g", madeMW, mw, exportMW, p.part.Outputs.LoadMW)
+			}
+		}
+	}
+}
+
+func TestAHeldRegionFollowsALinkFromTheOutsideToAnotherBus(t *testing.T) {
+	if openbug.Expect(t, "the link still ends at bus") {
+		return
+	}
+	p := heldAtTheEndOfALink(8)
+	p.enrol(1, 8)
+	if bus := p.refit(t).Trade.Links[0].To; bus != p.Regions[3].Buses[1].ID {
+		t.Errorf("the link still ends at bus %d", bus)
+	}
+}
+
+func TestAnExportIsNotBlamedForALinkFromTheOutsideThatWasRetired(t *testing.T) {
+	p := heldAtTheEndOfALink(8)
+	covering, bid := p.Latest(), &document.Bid{Region: 4, Interval: 1, Data: p.Regions[3].Clone(), Commitment: p.part.Commitment}
+	p.enrol(0, 0)
+	p.refit(t)
+	held := *p.Latest()
+	held.Parts[3] = p.part
+	pooltest.Expect(t, "the true export", bid.Check(p.Pool.Pool, &held), "")
+	bid.Data.Buses[0].LoadMW++
+	pooltest.WantError(t, bid.Check(p.Pool.Pool, covering), "but signed for")
+}
