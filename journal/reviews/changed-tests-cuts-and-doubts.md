@@ -19,8 +19,8 @@ Under format 4, these four end in that bug's refusal: `TestARegionWhoseStandInIs
 
 | test | why |
 | --- | --- |
-| `check/money.py` | It does not know cuts. By reading, it would reject a rightful cut of load, and pass needless moves that add up to zero. |
-| `verify.py`, `check/documents.py` | A held violation's price is still exact. Under hard limits they do not ask whether an amendment lets a signed stand-in be cut. |
+| `check/money.py` | It does not know cuts. By reading, it would reject a rightful cut of load, and pass needless moves that add up to zero. [It has learned them since.](../bugs/reading/python-readers-took-what-go-rejects.md) |
+| `verify.py`, `check/documents.py` | A held violation's price is still exact. Under hard limits they do not ask whether an amendment lets a signed stand-in be cut. Nor does `tieline verify`: auditors do. |
 | `TestAMarketTakesTwoRoundsAndThreeInItsTightHour` | Nine cold rounds for seven is the recorded cost of [a fix](../bugs/market/default-window-shows-offers.md) that adds three. |
 | `TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved` | The split keeps each case and limit. The one under ADMM is marked, and is in the README. |
 

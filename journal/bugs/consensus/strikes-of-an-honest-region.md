@@ -23,6 +23,7 @@ This is what remains traded, for a day after a strike:
 | two, and three agents held up the interval of either | any two, or itself |
 
 Without strikes P28 holds there, but six colluders have every interval refused for good, which covers nobody. They do just what such a region does, so no rule tells them apart.
+The [five attempts](colluders-stop-the-pool.md) on the colluders are the tries at this too: a pool that refused no interval would need no strikes.
 
 **Test.** `internal/lab/sim/strikes_test.go`, of which `TestThreeAgentsCannotHaveARegionLeftOutForItsStrikes` is expected to fail. `TestAChangeOfLeaderGivesNobodyAStrike` and `TestASuspectStillMakesRoomUnderTheNextLeader`.
 

@@ -12,6 +12,9 @@
 
 **Cost.** About 30 bytes and one unsynced write for each change. A bid that is made while a change is on its way takes 26 ms longer, on average, on a busy machine.
 
+**Still open under format 3.** The salt must stay plain there, or 55123b86 could not open the bid. Only the folder has the count, so a standby still sits out after such a bid.
+We tried nothing more for that format, since the switch cures it. `TestAStandbyUnderFormat3GoesOnAfterAnUnconfirmedChangeWasBid` is expected to fail.
+
 ## What nothing can notice
 
 Take a backup after the last dispatch, confirm a plan, and then put the agent's folder and every replica back. While all the replicas answer, a write sends no message to any other agent, and no bid has been made since.

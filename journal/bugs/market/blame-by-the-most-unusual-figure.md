@@ -28,4 +28,6 @@ We looked for an experiment that needs no such order, and found none:
 and `TestASecondLiarThatBreaksTheSolveIsFoundWhileTheFirstIsAbsentAndAbsurd` passes. The review's reason was that only suspects are unguarded in the search, and format 4 unguards nobody.
 There `TestASecondLiarIsFoundWhileTheFirstIsAbsentAndNoPairIsConceded` finds the second liar beside an absent loop of 10³, 10⁵ or 10⁶ MW. At 3 × 10⁶ and 10⁷ the solve fails with or without the second, which is [the tuner's bug](../network/tuner-stops-the-pool.md).
 A liar with ordinary figures has not been tried. A held region of 6,290 lines that are all but full took 5.4 s of the meter as loads swung, and 5.0 s as ties opened, and both intervals were saved.
-No test shows the unbounded time of a still larger stand-in that is just short of absurd, or of [a pool that 16 outages overload](../../decisions/long-prices.md#what-a-liar-might-try).
+With 2,786 such lines one solve takes 1.86 s of the meter, where the time limits allow 1.5. An honest stand-in of 2,389 lines takes 0.01 s, and 1.62 once they are all but full.
+`TestAStandInWhoseLinesAreAllButFullProlongsNoSolve` shows that, and is expected to fail. [Two changes](../../reviews/review-held.md) cut such an interval from 60 s to 16, and none has been tried since.
+No test shows the time of [a pool that 16 outages overload](../../decisions/long-prices.md#what-a-liar-might-try).

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing can be solved on a network in which 1 MW drives over 1,000 round a loop, so the region whose switching brought that about is left out.
 
-**Fix.** None: it is [a limit](../../../SECURITY.md#what-does-not-hold). No rule of blame can cure it: a region that tunes and an honest neighbour that then switches sign the same messages as an honest region that switches and a neighbour that then tunes. A [higher bound](honest-region-that-resonates.md) passes this test, whose factor is 6,001, but cures nothing:
+**Fix.** Still open where no pledge bounds the capacitor. At exact resonance it is [a limit](../../../SECURITY.md#what-does-not-hold). No rule of blame can cure it: a region that tunes and an honest neighbour that then switches sign the same messages as an honest region that switches and a neighbour that then tunes. A [higher bound](honest-region-that-resonates.md) passes this test, whose factor is 6,001, but cures nothing:
 the liar need only tune to more digits, and at exact resonance the grid has no power flow at all. To leave the liar out is no help either, since its stand-in has the tuned line.
 
 What remains is to take only networks in which every tie's reactance is positive and every equivalent is positive definite, with a margin. No switching elsewhere could then make a loop resonate. But it would refuse this test's pool

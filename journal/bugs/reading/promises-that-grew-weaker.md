@@ -20,4 +20,4 @@
 
 **Cure.** None has been tried.
 
-**Test.** `TestAMachineInServiceAtALoadBusIsRefusedAsAmbiguous` and `TestANoticeVerifiesForEverAsOtherDocumentsDo`, which are expected to fail. The other rows have none.
+**Test.** `TestANoticeVerifiesForEverAsOtherDocumentsDo` and `TestARequestIsHarmlessToRepeatAnHourLater`, which are expected to fail. The other rows have none.

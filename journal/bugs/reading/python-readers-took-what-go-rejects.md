@@ -14,7 +14,7 @@ It and `check/documents.py` also took a shortage of an undispatched region, and 
 `money.py` holds such a region at its stand-in, and asks whether its cuts are within bounds and needed.
 
 **Test.** `FuzzThePythonVerifierAgreesOnEverySealedField`, `FuzzThePythonVerifierAgreesOnEveryField` and `TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled`.
-A drill enrols no stand-ins, so `money.py` was tried by hand, on records of `check/watch`. It passed 18.8 MW of real cuts, and caught needless ones, ones beyond a unit's capacity, and one that made an import.
+A drill enrols no stand-ins, so `money.py` has no test of this in CI. It was tried once, on records of `check/watch`. It passed 18.8 MW of real cuts, and caught needless ones, ones beyond a unit's capacity, and one that made an import.
 
 **Cost.** About 80 lines of `verify.py`.
 
