@@ -170,3 +170,24 @@ func TestAnEnrolmentRenamesAUnitWhoseNameWasEdited(t *testing.T) {
 	p.expectBid(0)
 	p.expectName("Biomass")
 }
+
+func TestARenameDoesNotComeWithAnEarlierChangeOfEquipment(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(3)
+	party, path := p.party(p.self), filepath.Join(t.TempDir(), "renamed.json")
+	p.until("the folder has the amendment", func() bool { return must(party.LoadPool()).Newest().Version == 2 })
+	wider := must(party.RegionVersions())[0].Region
+	first := wider.Names.Gens.Of(wider.Gens[0].ID)
+	nameUnit("Biomass")(wider)
+	check(folder.WriteRegion(path, wider))
+	p.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true})), 6)
+	for n := 2; n <= 7; n++ {
+		if n == 5 {
+			p.restartAfter()
+		}
+		if p.expectBid(0); n < 5 {
+			p.expectName(first)
+		}
+	}
+	p.expectName("Biomass")
+}

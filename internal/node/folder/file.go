@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 
@@ -90,7 +91,7 @@ func writeFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	defer dir.Close()
-	temporary := "." + name + "-" + rand.Text()
+	temporary := temporaryName(name)
 	f, err := dir.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, private)
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
@@ -106,6 +107,11 @@ func writeFile(path string, data []byte, mode fs.FileMode) error {
 	}
 	return syncDir(dir.Name())
 }
+
+// temporaryName is what a file is called until writeFile has finished it.
+func temporaryName(name string) string { return "." + name + "-" + rand.Text() }
+
+var isTemporaryName = regexp.MustCompile(`^\..+-[A-Z2-7]{26,}$`).MatchString
 
 // locate opens the folder that really holds a file. What is checked through that handle stays true if the folder is then swapped for another.
 func locate(path string) (dir *os.Root, name string, err error) {

@@ -85,7 +85,7 @@ func (p *Party) lastingFiles() (names []string, err error) {
 			return err
 		case skipped && entry.IsDir():
 			return fs.SkipDir
-		case !skipped && !entry.IsDir():
+		case !skipped && !entry.IsDir() && !isTemporaryName(entry.Name()):
 			names = append(names, name)
 		}
 		return nil

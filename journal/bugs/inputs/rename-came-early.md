@@ -1,0 +1,13 @@
+# A scheduled rename came with an earlier change of equipment
+
+**How it showed.** A unit was added from interval N, and another was renamed from N + 30. The agent used the new name from N. A trip under the name in force got 400, and the unit was dispatched at 122 MW.
+
+**Found by.** A random test of the files, on real processes.
+
+**Cause.** Both enrolled files fit the first roster, and the agent takes the newest. It undid only the names of earlier enrolments.
+
+**Fix.** In a file that is not yet in place, the names of later enrolments give way too. `region.json` keeps them, since its operator may have edited it.
+
+**Test.** `TestARenameDoesNotComeWithAnEarlierChangeOfEquipment`.
+
+**Cost.** None.
