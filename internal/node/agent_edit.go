@@ -138,17 +138,19 @@ func (n *agentNode) uneditedVersion(ranOn []pool.Hash, enrolments []*pool.Member
 // carryMissedEdit is for an old copy that has been given the vault's files. Those lack any that awaits its amendment.
 func (n *agentNode) carryMissedEdit() {
 	f, last := n.regions, n.party.LastEnrolled()
-	var own pool.Member
-	own.Describe(f.filed.Region)
-	if last == nil || !f.ofVault[0].Fits(&own) {
+	var inForce pool.Member
+	inForce.Describe(f.ofVault[0].Region)
+	own := slices.Insert(slices.Clone(f.others), 0, f.filed) // one of the others may have come into force since the copy was made
+	unedited := slices.IndexFunc(own, func(v *folder.RegionVersion) bool { return v.Fits(&inForce) })
+	if last == nil || unedited < 0 {
 		return
 	}
 	figures := n.inputs.OwnFigures() // the live folder's version of that file may have had another digest
 	for _, v := range f.ofVault {
 		delete(figures, v.Digest())
 	}
-	if v := f.fittingMember(last); v != nil && !slices.Contains(f.ofVault, v) {
-		n.carry(folder.Edit{Was: f.filed.Region, Is: f.ofVault[0].Region}, v, slices.Concat(slices.Collect(maps.Values(figures))...))
+	if v := f.fittingMember(last); v != nil && v != f.filed && !slices.Contains(f.ofVault, v) {
+		n.carry(folder.Edit{Was: own[unedited].Region, Is: f.ofVault[0].Region}, v, slices.Concat(slices.Collect(maps.Values(figures))...))
 	}
 }
 

@@ -100,6 +100,36 @@ func TestAnOldCopyThatMissedAnEditLeavesAWaitingFileItsOwnFigure(t *testing.T) {
 	p.expectBid(5)
 }
 
+func TestAStandbyMakesAMissedEditInAWaitingFileThoughAnotherHasComeIntoForce(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(4)
+	var second *folder.Enrolment
+	var standby func()
+	p.expectBid(0)
+	p.restartAfter(func() {
+		party, path := p.party(p.self), filepath.Join(t.TempDir(), "second.json")
+		wider, bus := party.Region.Clone(), party.Region.Buses[0].ID
+		wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: bus}, grid.Gen{ID: 1000, Bus: bus})
+		check(folder.WriteRegion(path, wider))
+		second = must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+		standby = p.copyFolder()
+		p.addLoad(5)
+	})
+	p.expectBid(5)
+	p.expectBid(5)
+	p.stop(p.self)
+	standby()
+	p.takeOver()
+	p.expectBid(5)
+	p.enrolFrom(p.replicas[1].Pool(), second, 7)
+	for range 3 {
+		p.expectBid(5)
+	}
+	if p.agents[4].nodes[0].inputs.Region().Gen(1000) == nil {
+		t.Error("the second file is not in force")
+	}
+}
+
 func TestAnEditThatNeverReachedTheVaultAndWasUndoneIsNotInAWaitingFile(t *testing.T) {
 	p, amend := withUnitEnrolled(t, 0)
 	amend(3)
