@@ -84,6 +84,11 @@ func (s *study) servedMW(roster *pool.Roster, parts []dispatch.Part) []float64 {
 			s.addAt(servedMW, v.Bus, -v.MW)
 		}
 	}
+	for bus, at := range s.busAt {
+		if grid.IsLead(bus) { // which has only a unit, though an undispatched region does not list that
+			servedMW[at] = 0
+		}
+	}
 	return servedMW
 }
 
