@@ -78,7 +78,7 @@ func (b *bids) buses(ctx context.Context, part *dispatch.Part) ([]grid.Bus, erro
 	if err != nil {
 		return nil, err
 	}
-	return data.Buses, nil
+	return data.OnSchedules(part.Outputs.Ruled).Buses, nil
 }
 
 func (b *bids) baseOf(ctx context.Context, text *document.BidText) (*grid.Region, error) {

@@ -145,20 +145,29 @@ func (r *Region) Ruled(ruling Terms) *Region {
 	if ruling.IsZero() || !r.TakesRulings() {
 		return r
 	}
-	next := r.Clone()
+	next := r.OnSchedules(ruling.Interchange)
 	next.Stated, next.Firm = new(r.StatedOutside()), ruling.Firm
 	if len(ruling.Interchange) == 0 {
 		return next
 	}
-	trade := r.Trade().On(ruling.Interchange)
+	next.partLoopFlow()
+	if next.Validate() != nil {
+		return r
+	}
+	return next
+}
+
+// OnSchedules returns a copy that has some schedules of the outside in place of its own, and their power at its buses.
+func (r *Region) OnSchedules(schedules []Interchange) *Region {
+	next := r.Clone()
+	if len(schedules) == 0 {
+		return next
+	}
+	trade := r.Trade().On(schedules)
 	next.Outside, next.OutsideLinks = trade.Networks, trade.Links
 	wasMW := r.outsideShunts()
 	for bus, mw := range next.outsideShunts() {
 		find(next.Buses, bus).ShuntMW += mw - wasMW[bus]
-	}
-	next.partLoopFlow()
-	if next.Validate() != nil {
-		return r
 	}
 	return next
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // Bids gives the buses that a region bid for its part's outputs, having checked them against the part's commitment.
-// It gives nil if nobody has that bid.
+// They are on the schedules of the outside that were ruled. It gives nil if nobody has that bid.
 type Bids func(ctx context.Context, part *dispatch.Part) ([]grid.Bus, error)
 
 type bidsKey struct{}
