@@ -98,3 +98,12 @@ func TestAnExportIsNotBlamedForALinkFromTheOutsideThatWasRetired(t *testing.T) {
 	bid.Data.Buses[0].LoadMW++
 	pooltest.WantError(t, bid.Check(p.Pool.Pool, covering), "but signed for")
 }
+
+func TestAHeldRegionsExportIsBlamedForAnotherLoadIfItsLinksAreTheSame(t *testing.T) {
+	p := heldAtTheEndOfALink(0)
+	bid := &document.Bid{Region: 4, Interval: 1, Data: p.Regions[3].Clone(), Commitment: p.part.Commitment}
+	held := p.Open(4).Save()
+	pooltest.Expect(t, "the true export", bid.Check(p.Pool.Pool, held), "")
+	bid.Data.Buses[0].LoadMW++
+	pooltest.WantError(t, bid.Check(p.Pool.Pool, held), "but signed for")
+}
