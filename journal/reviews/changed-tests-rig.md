@@ -31,3 +31,7 @@ These were only read.
 | `TestALyingLeaderIsNamedInItsRoundAndReadmitted`, 7719a170 | Stricter. All five accusations must have the lie's party and round. Its package plays fewer pools at once, so it has less load by chance. |
 | `check/record.py`, 7719a170 | As strict. A lie that starts twice covers the same time as before. |
 | `TestARenumberedFileLosesNoFigureThatEqualsADroppedProducts`, `TestARowThatACapacitorOverloadsIsPricedBesideAHeldRegion` | They lost their marks. The first also demands a warning, and the right figures after the answer. |
+| The check of an export's load, e6fe0b9b | Looser, for a held part only. A region with an outside link that has ever enrolled again has its held load compared with nothing. Against the dispatch that covered it, the check is exact. |
+
+`outside-first-loss-point.patch` came out of this reading, and has had no second reader. A long run failed P37 in interval 54, which is the day's 18th played backwards, and the last before a line's first point.
+With the patch a day has the same 203 points in its first, 18th and last interval, where 3 were missing from the first. The long run has not been repeated.
