@@ -27,10 +27,30 @@ func (n *agentNode) enrolmentsAhead() (all []*pool.Member) {
 	return slices.DeleteFunc(append(all, n.party.LastEnrolled()), func(m *pool.Member) bool { return m == nil })
 }
 
+// enrolmentsAside describes each other equipment that a file in the folder has, unless that is known to have been in force.
+// The file may await its amendment though a later one was enrolled, or its amendment may have been undone.
+func (n *agentNode) enrolmentsAside() (all []*pool.Member) {
+	p, known := n.machine.Pool(), n.enrolmentsAhead()
+	for _, earlier := range inputs.EarlierRosters(p, n.self) {
+		if r, _ := p.Version(earlier.Version); !earlier.MayBeUndone {
+			known = append(known, r.Member(n.self))
+		}
+	}
+	for _, v := range n.regions.others {
+		if !slices.ContainsFunc(slices.Concat(known, all), v.Fits) {
+			m := new(pool.Member)
+			m.Describe(v.Region)
+			all = append(all, m)
+		}
+	}
+	return all
+}
+
 // carryEdit is for a folder that has had the vault's setup. ranOn are the files of that.
 func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 	f, ahead := n.regions, n.enrolmentsAhead()
-	n.uncarry(ranOn, ahead)
+	aside := n.enrolmentsAside()
+	n.uncarry(ranOn, slices.Concat(ahead, aside))
 	if err := n.keepEditedNames(ranOn); err != nil {
 		return err
 	}
@@ -59,7 +79,7 @@ func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 		}
 	}
 	edit, wasOwn, own := folder.Edit{Was: unedited.Region, Is: f.filed.Region}, n.inputs.OwnFigures(), inputs.OwnFigures{}
-	for _, m := range ahead[itsTurn+1:] {
+	for _, m := range slices.Concat(ahead[itsTurn+1:], aside) {
 		v := f.fittingMember(m)
 		if v == nil || v == f.filed {
 			continue
@@ -137,20 +157,23 @@ func (n *agentNode) uneditedVersion(ranOn []pool.Hash, enrolments []*pool.Member
 
 // carryMissedEdit is for an old copy that has been given the vault's files. Those lack any that awaits its amendment.
 func (n *agentNode) carryMissedEdit() {
-	f, last := n.regions, n.party.LastEnrolled()
+	f := n.regions
 	var inForce pool.Member
 	inForce.Describe(f.ofVault[0].Region)
 	own := slices.Insert(slices.Clone(f.others), 0, f.filed) // one of the others may have come into force since the copy was made
 	unedited := slices.IndexFunc(own, func(v *folder.RegionVersion) bool { return v.Fits(&inForce) })
-	if last == nil || unedited < 0 {
+	if unedited < 0 {
 		return
 	}
 	figures := n.inputs.OwnFigures() // the live folder's version of that file may have had another digest
 	for _, v := range f.ofVault {
 		delete(figures, v.Digest())
 	}
-	if v := f.fittingMember(last); v != nil && v != f.filed && !slices.Contains(f.ofVault, v) {
-		n.carry(folder.Edit{Was: own[unedited].Region, Is: f.ofVault[0].Region}, v, slices.Concat(slices.Collect(maps.Values(figures))...))
+	edit := folder.Edit{Was: own[unedited].Region, Is: f.ofVault[0].Region}
+	for _, m := range slices.Concat(n.enrolmentsAhead(), n.enrolmentsAside()) {
+		if v := f.fittingMember(m); v != nil && v != f.filed && !slices.Contains(f.ofVault, v) {
+			n.carry(edit, v, slices.Concat(slices.Collect(maps.Values(figures))...))
+		}
 	}
 }
 

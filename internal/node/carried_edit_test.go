@@ -100,6 +100,42 @@ func TestAnOldCopyThatMissedAnEditLeavesAWaitingFileItsOwnFigure(t *testing.T) {
 	p.expectBid(5)
 }
 
+// enrolSecondUnit follows withUnitEnrolled.
+func (p *editedPool) enrolSecondUnit() *folder.Enrolment {
+	party, path := p.party(p.self), filepath.Join(p.TempDir(), "second.json")
+	wider, bus := party.Region.Clone(), party.Region.Buses[0].ID
+	wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: bus}, grid.Gen{ID: 1000, Bus: bus})
+	check(folder.WriteRegion(path, wider))
+	return must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+}
+
+func TestAnEditIsMadeInAFileThatAwaitsItsAmendmentThoughAnotherWasEnrolledSince(t *testing.T) {
+	for name, byStandby := range map[string]bool{"the live folder": false, "a standby": true} {
+		t.Run(name, func(t *testing.T) {
+			p, amend := withUnitEnrolled(t, 0)
+			var standby func()
+			p.restartAfter(func() {
+				p.enrolSecondUnit()
+				standby = p.copyFolder()
+				p.addLoad(5)
+			})
+			p.expectBid(5)
+			if byStandby {
+				p.stop(p.self)
+				standby()
+				p.takeOver()
+			}
+			amend(4)
+			for range 3 {
+				p.expectBid(5)
+			}
+			if p.agents[4].nodes[0].inputs.Region().Gen(999) == nil {
+				t.Error("the first file is not in force")
+			}
+		})
+	}
+}
+
 func TestAStandbyMakesAMissedEditInAWaitingFileThoughAnotherHasComeIntoForce(t *testing.T) {
 	p, amend := withUnitEnrolled(t, 0)
 	amend(4)
@@ -107,11 +143,7 @@ func TestAStandbyMakesAMissedEditInAWaitingFileThoughAnotherHasComeIntoForce(t *
 	var standby func()
 	p.expectBid(0)
 	p.restartAfter(func() {
-		party, path := p.party(p.self), filepath.Join(t.TempDir(), "second.json")
-		wider, bus := party.Region.Clone(), party.Region.Buses[0].ID
-		wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: bus}, grid.Gen{ID: 1000, Bus: bus})
-		check(folder.WriteRegion(path, wider))
-		second = must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+		second = p.enrolSecondUnit()
 		standby = p.copyFolder()
 		p.addLoad(5)
 	})
