@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -391,11 +392,12 @@ func (n *namedAudit) visitPair(at int, events [2]*event, do visit) error {
 	if x.isTie(at) {
 		sizeMW += math.Abs(x.branches[x.targets[at].index].shiftMW)
 	}
-	doubtMW := lastDigits * sizeMW
+	blur := dense.Largest(scheduled.gains...)
+	doubtMW := lastDigits*sizeMW + refinedMW(n.under, pair.Factor, blur, scheduled.flowsMW...)
 	if pair.Factor == 0 {
 		doubtMW += faintMW
 	}
-	return do(pair, 0, n.flowAt(at), outage, doubtMW)
+	return do(pair, blur, n.flowAt(at), outage, doubtMW)
 }
 
 // CodeCommitted codes all but what is shown.

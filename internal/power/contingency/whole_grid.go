@@ -1,7 +1,9 @@
 package contingency
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -26,23 +28,38 @@ const heldRoundingMW = 1.2e-7
 // This adds more than exactMW allows anyway only if an outage moves a line by tens of GW, or its gain is far above its factor.
 const equivalentDigits = 2e-14
 
-// refinedMW is how far a pair's flow by the equivalents may be from that by the whole grid.
-func refinedMW(under grid.Contingencies, factor, blur, outageMW float64) float64 {
+// refinedBy is how far a pair's factors by the equivalents may be from those by the whole grid. It takes the largest of them.
+func refinedBy(under grid.Contingencies, factor, blur float64) float64 {
 	if under.Format3 || within(MostRoundedFactor/2, factor) {
 		return 0
 	}
-	mw := equivalentDigits * max(math.Abs(blur), math.Abs(factor)) * math.Abs(outageMW)
-	if !within(MostHeldFactor/2, factor) {
-		mw += 2 * heldRoundingMW
+	return equivalentDigits * max(math.Abs(blur), math.Abs(factor)) * math.Abs(factor)
+}
+
+// refinedMW is the same for its flow. It takes those of the lost branches.
+func refinedMW(under grid.Contingencies, factor, blur float64, lostMW ...float64) (mw float64) {
+	for _, flowMW := range lostMW {
+		mw += refinedBy(under, factor, blur) * math.Abs(flowMW)
+		if !under.Format3 && !within(MostHeldFactor/2, factor) {
+			mw += 2 * heldRoundingMW * math.Abs(factor)
+		}
 	}
-	return mw * math.Abs(factor)
+	return mw
+}
+
+// sameShares allows each factor to be off by so much.
+func sameShares(stated, due []Share, tolerance float64) bool {
+	return slices.EqualFunc(stated, due, func(s, d Share) bool {
+		return s.Region == d.Region && s.Branch == d.Branch && within(tolerance, s.Factor-d.Factor)
+	})
 }
 
 // A WholeGrid is the network of a screener, with the regions' lines in the place of their equivalents.
 type WholeGrid struct {
-	network *network    // nil if it cannot be solved
-	edges   map[int]int // by branch
-	factors map[Name]float64
+	network  *network                 // nil if it cannot be solved
+	edges    map[int]int              // by branch
+	factors  map[Name]map[int]float64 // by lost branch
+	screener *Screener
 }
 
 // WholeGrid takes all the regions' lines in service. It serves until the screener's network changes.
@@ -54,48 +71,89 @@ func (c *Screener) WholeGrid(lines []grid.Branch) *WholeGrid {
 			}
 		}
 	}
-	g := &WholeGrid{ownNetwork(lines), make(map[int]int, len(lines)), map[Name]float64{}}
+	g := &WholeGrid{ownNetwork(lines), make(map[int]int, len(lines)), map[Name]map[int]float64{}, c}
 	for edge, l := range lines {
 		g.edges[l.ID] = edge
 	}
 	return g
 }
 
-// NeedsWholeGrid reports whether the equivalents have too few digits for the pair's factor.
-// That of a named contingency is left as it is, since agents hold its shares to the bit.
+// NeedsWholeGrid reports whether the equivalents have too few digits for the pair's factors. Those of a lost unit are left as they are.
 func (p Pair) NeedsWholeGrid() bool {
-	return !grid.IsNamed(p.Outage) && !within(MostRoundedFactor, p.Factor)
+	return !within(MostRoundedFactor, p.Factor) && !slices.ContainsFunc(p.Shares, func(s Share) bool { return grid.IsLead(s.Branch) })
 }
 
 // Refine mends those of the screener's pairs that need it. It returns about how many nanoseconds that took, which is the same on every machine.
 func (g *WholeGrid) Refine(pairs []Pair) (ns int) {
 	fresh := map[int][]Name{} // by outage
 	for _, p := range pairs {
-		if _, known := g.factors[p.Name]; !known && p.NeedsWholeGrid() && g.network != nil {
+		if _, known := g.factors[p.Name]; !known && p.NeedsWholeGrid() && g.network != nil && g.refines(p.Outage) {
 			fresh[p.Outage] = append(fresh[p.Outage], p.Name)
 		}
 	}
 	for outage, names := range fresh {
-		g.measure(outage, names)
-		ns += openNs * (g.network.factor.Size() + len(g.network.edges))
+		lost := g.screener.lostIn(outage)
+		g.measure(lost, names)
+		ns += len(lost) * openNs * (g.network.factor.Size() + len(g.network.edges))
 	}
 	for i, p := range pairs {
-		if factor, known := g.factors[p.Name]; known {
-			pairs[i].Factor = factor
+		if factors, known := g.factors[p.Name]; known {
+			pairs[i] = p.with(factors)
 		}
 	}
 	return ns
 }
 
-// measure works out the factors of some pairs of one outage.
-func (g *WholeGrid) measure(outage int, names []Name) {
-	angles := g.network.along(g.edges[outage])
-	flowMW := func(branch int) sparse.Wide {
-		e := g.network.edges[g.edges[branch]]
-		return angles.At(e.From).Minus(angles.At(e.To)).Times(e.Weight)
+// refines reports whether an outage is one branch's, or a named contingency that loses no unit.
+func (g *WholeGrid) refines(outage int) bool {
+	f := g.screener.guardedFault(outage)
+	return f == nil || len(f.leads) == 0
+}
+
+// with gives a pair other factors, by lost branch. It keeps a share for just those branches that had one, as agents will.
+func (p Pair) with(factors map[int]float64) Pair {
+	if !grid.IsNamed(p.Outage) {
+		p.Factor = factors[p.Outage]
+		return p
 	}
-	roundMW := sparse.Wide{Coarse: g.network.edges[g.edges[outage]].Weight}.Minus(flowMW(outage))
-	for _, n := range names {
-		g.factors[n] = flowMW(n.Line).Product(roundMW.Inverse()).Coarse
+	p.Shares = slices.Clone(p.Shares)
+	for i, s := range p.Shares {
+		p.Shares[i].Factor = cmp.Or(factors[s.Branch], s.Factor)
+	}
+	p.Factor = LargestShare(p.Shares)
+	return p
+}
+
+// measure works out the factors of some pairs whose outage opens these branches. It is the formula of named.go, with 32 digits.
+func (g *WholeGrid) measure(lost []int, names []Name) {
+	n := len(lost)
+	angles, rows := make([]sparse.Vector, n), make([][]sparse.Wide, n)
+	for j, branch := range lost {
+		angles[j] = g.network.along(g.edges[branch])
+	}
+	flowsMW := func(branch int) (mw []sparse.Wide) { // when each one's weight is sent along it
+		e := g.network.edges[g.edges[branch]]
+		for _, a := range angles {
+			mw = append(mw, a.At(e.From).Minus(a.At(e.To)).Times(e.Weight))
+		}
+		return mw
+	}
+	for i, branch := range lost { // I - Φ in those units, and then I
+		rows[i] = make([]sparse.Wide, 2*n)
+		rows[i][i].Coarse, rows[i][n+i].Coarse = g.network.edges[g.edges[branch]].Weight, 1
+		for j, mw := range flowsMW(branch) {
+			rows[i][j] = rows[i][j].Minus(mw)
+		}
+	}
+	gains := new(wideTrip)
+	for i := range rows {
+		pivot(rows, i)
+		gains.gains = append(gains.gains, rows[i][n:])
+	}
+	for _, name := range names {
+		g.factors[name] = make(map[int]float64, n)
+		for k, factor := range gains.factorsFrom(flowsMW(name.Line)) {
+			g.factors[name][lost[k]] = factor
+		}
 	}
 }

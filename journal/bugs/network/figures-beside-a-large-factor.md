@@ -20,9 +20,21 @@ The first fix left 8, and both leave 4, which are two grids whose outage is not 
 
 **Test.** `TestALongPriceIsRightToTheCent`, `TestAPairWithAFactorOfMillionsIsRightBesideAHeldRegion`.
 
+## Named contingencies
+
+The same fix first had an honest region left out, since agents held a named contingency's shares to the bit. Where the largest is over 50, they now allow each 2 × 10⁻¹⁴ of it, times the larger of it and the outage's gain.
+The central solve inverts the matrix of all the branches that open with 32 digits, and one branch is the simplest case of that.
+
+We tuned small grids to resonate after the loss of one to three branches, and put rows of up to 600 lines beside factors of up to 210,000.
+Before, 4 dispatches of the grids were wrong, 6 of those that open a breaker, and 22 of the rows. Now none is, and the same intervals fail as before. Witnesses took each of 148 proofs of infeasibility.
+
+**Cost.** Such an interval discloses all data. Replicas that all lie can misstate a share by that allowance, which is 5 × 10⁻¹⁰ of a factor of 27,000, and more if the contingency all but splits an island.
+
+**Test.** `TestALongPriceOfANamedContingencyIsRightToTheCent`, `TestNoRegionTakesALargeShareOfANamedContingencyThatIsOffByMoreThanRounding`.
+
 ## What is left
 
-**Named contingencies.** We built the same fix for them, and an honest region was then left out. Agents hold their shares to the bit, so that check needs a tolerance first. `TestALongPriceOfANamedContingencyIsRightToTheCent`
+**A named contingency that loses a unit.** Its shares also depend on how every region picks that up, which the whole grid does not work out. That was not tried. `TestALongPriceOfANamedContingencyThatLosesAUnitIsRightToTheCent`
 
 **Prices of over 10¹¹.** We also built exact sums of the shadow prices, and the miss stayed at $0.011. So we take the rest to be the rounding of an equivalent of 600 lines.
 In rational arithmetic, the last bit of the capacitor moves that price by over $10. To refuse it would undo [another fix](held-row-prices-a-neighbour-out.md). `TestAPriceOfHundredsOfBillionsIsRightToTheCent`

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 func TestALongPriceIsRightToTheCent(t *testing.T) {
@@ -19,19 +21,63 @@ func TestALongPriceIsRightToTheCent(t *testing.T) {
 	wantNear(t, "the fall in price", lmp[1]-lmp[2], exactFall(capacitor.MWPerRad), 0.01)
 }
 
+// fallUnder is that across the capacitor of besideATuner, and what it should be, if a named contingency loses line 4 and more.
+func fallUnder(t *testing.T, lost grid.NamedContingency, change func(r *grid.Region)) (got, want float64) {
+	data := besideATuner()
+	capacitor := &data[0].Lines[0]
+	capacitor.ShiftMW = 2000
+	change(data[1])
+	lost.Name, lost.Branches = "line", append([]int{4}, lost.Branches...)
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{lost}}
+		gridtest.AddLeads(r, r.Contingencies)
+	}
+	lmp := newTestPool().playUnjudged(t, data).dispatch.LMP
+	return lmp[1] - lmp[2], exactFall(capacitor.MWPerRad)
+}
+
 func TestALongPriceOfANamedContingencyIsRightToTheCent(t *testing.T) {
+	t.Parallel()
+	got, want := fallUnder(t, grid.NamedContingency{}, func(*grid.Region) {})
+	wantNear(t, "the fall in price", got, want, 0.01)
+	for _, mwPerRad := range []float64{333, 1e12} {
+		got, want := fallUnder(t, grid.NamedContingency{Branches: []int{9001}}, func(r *grid.Region) {
+			r.Lines = append(r.Lines, grid.Branch{ID: 9001, From: 3, To: 4, InService: true, MWPerRad: mwPerRad})
+		})
+		wantNear(t, fmt.Sprint("the fall in price with a twin of ", mwPerRad), got, want, 0.01)
+	}
+}
+
+// The unit has no output to lose, so the price should be the same.
+func TestALongPriceOfANamedContingencyThatLosesAUnitIsRightToTheCent(t *testing.T) {
 	t.Parallel()
 	if openbug.Expect(t, `the fall in price is`) {
 		return
 	}
-	data := besideATuner()
-	capacitor := &data[0].Lines[0]
-	capacitor.ShiftMW = 2000
-	for _, r := range data {
-		r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{{Name: "line", Branches: []int{4}}}}
+	got, want := fallUnder(t, grid.NamedContingency{Gens: []int{3}}, func(r *grid.Region) {
+		r.Gens = append(r.Gens, grid.Gen{ID: 3, Bus: 3, InService: true, C1: 10})
+	})
+	wantNear(t, "the fall in price", got, want, 0.01)
+}
+
+func TestNoRegionTakesALargeShareOfANamedContingencyThatIsOffByMoreThanRounding(t *testing.T) {
+	t.Parallel()
+	for i, lie := range []func(*model.Part){
+		func(p *model.Part) { p.Weight *= 1 + 1e-9 },
+		func(p *model.Part) { p.Branch = 5 },
+		func(p *model.Part) { p.Region = 3 },
+	} {
+		data := roundedRow(6, 9000)
+		data[1].Lines = append(data[1].Lines, grid.Branch{ID: 9001, From: 3, To: 4, InService: true, MWPerRad: 333})
+		iv := newTestPool().playUnjudged(t, losing(data, []grid.NamedContingency{{Name: "lines", Branches: []int{4, 9001}}}))
+		for _, b := range iv.boundaries {
+			*b = *resend(t, b)
+			for _, s := range b.Sums {
+				lie(&s.Parts[1])
+			}
+		}
+		wantReason(t, i, iv.checkOutages(iv.standIns), "is not real or not reached")
 	}
-	lmp := newTestPool().playUnjudged(t, data).dispatch.LMP
-	wantNear(t, "the fall in price", lmp[1]-lmp[2], exactFall(capacitor.MWPerRad), 0.01)
 }
 
 // The factors of these grids are millions, and magnify their own rounding and that of a held line's flow.
