@@ -171,16 +171,22 @@ func TestAnEnrolmentRenamesAUnitWhoseNameWasEdited(t *testing.T) {
 	p.expectName("Biomass")
 }
 
-func TestARenameDoesNotComeWithAnEarlierChangeOfEquipment(t *testing.T) {
+// withRenameEnrolled has a new unit from interval 3, and has enrolled a file that also renames another, which had the name first.
+func withRenameEnrolled(t *testing.T) (p *editedPool, first string, rename *folder.Enrolment) {
 	p, amend := withUnitEnrolled(t, 0)
 	amend(3)
 	party, path := p.party(p.self), filepath.Join(t.TempDir(), "renamed.json")
 	p.until("the folder has the amendment", func() bool { return must(party.LoadPool()).Newest().Version == 2 })
 	wider := must(party.RegionVersions())[0].Region
-	first := wider.Names.Gens.Of(wider.Gens[0].ID)
+	first = wider.Names.Gens.Of(wider.Gens[0].ID)
 	nameUnit("Biomass")(wider)
 	check(folder.WriteRegion(path, wider))
-	p.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true})), 6)
+	return p, first, must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+}
+
+func TestARenameDoesNotComeWithAnEarlierChangeOfEquipment(t *testing.T) {
+	p, first, rename := withRenameEnrolled(t)
+	p.enrolFrom(p.replicas[1].Pool(), rename, 6)
 	for n := 2; n <= 7; n++ {
 		if n == 5 {
 			p.restartAfter()
@@ -188,6 +194,19 @@ func TestARenameDoesNotComeWithAnEarlierChangeOfEquipment(t *testing.T) {
 		if p.expectBid(0); n < 5 {
 			p.expectName(first)
 		}
+	}
+	p.expectName("Biomass")
+}
+
+func TestARenameAwaitsItsAmendment(t *testing.T) {
+	p, first, rename := withRenameEnrolled(t)
+	for range 3 {
+		p.expectBid(0)
+		p.expectName(first)
+	}
+	p.enrolFrom(p.replicas[1].Pool(), rename, 6)
+	for range 3 {
+		p.expectBid(0)
 	}
 	p.expectName("Biomass")
 }

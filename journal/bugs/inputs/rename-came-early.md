@@ -2,12 +2,12 @@
 
 **How it showed.** A unit was added from interval N, and another was renamed from N + 30. The agent used the new name from N. A trip under the name in force got 400, and the unit was dispatched at 122 MW.
 
-**Found by.** A random test of the files, on real processes.
+**Found by.** A random test of the files, on real processes. A test of the first fix found the same with a rename that was only enrolled.
 
 **Cause.** Both enrolled files fit the first roster, and the agent takes the newest. It undid only the names of earlier enrolments.
 
-**Fix.** In a file that is not yet in place, the names of later enrolments give way too. `region.json` keeps them, since its operator may have edited it.
+**Fix.** In a file that is not yet in place, the names of later enrolments give way too, and so do those of the one that awaits its amendment. `region.json` keeps them, since its operator may have edited it.
 
-**Test.** `TestARenameDoesNotComeWithAnEarlierChangeOfEquipment`.
+**Test.** `TestARenameDoesNotComeWithAnEarlierChangeOfEquipment` and `TestARenameAwaitsItsAmendment`.
 
 **Cost.** None.
