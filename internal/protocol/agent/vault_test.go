@@ -60,7 +60,9 @@ func TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes(t *testing.T) {
 	}
 	book.made++
 	b.line.pause() // as after each answer
-	if b.offers() || b.offers() {
-		t.Error("a later round waits for the vault's sync")
+	for range 2 {
+		if b.offers() {
+			t.Error("a later round waits for the vault's sync")
+		}
 	}
 }
