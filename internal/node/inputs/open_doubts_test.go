@@ -87,3 +87,15 @@ func TestAPastRowKeepsOutNoFileOnceAnotherUnitSharesItsName(t *testing.T) {
 	a.enrol(0, changed(namedUnit(6, 1, "Gas"), namedUnit(7, 2, "Gas")))
 	a.Expect(a.WriteLoads("3,1,12\n"), nil)
 }
+
+func TestAUnitThatIsReplacedUnderItsNameKeepsNoRegionOut(t *testing.T) {
+	if openbug.Expect(t, `generator 6, but that number no longer stands for the same thing`) {
+		return
+	}
+	a := newAmended(t, changed(namedUnit(6, 1, "Gas")))
+	a.Expect(a.Put(1, 0, limitOf(6, 17)), nil)
+	a.enrol(3, changed(namedUnit(7, 2, "Gas")))
+	a.Expect(a.Put(3, 0, limitOf(7, 18)), nil)
+	a.runTo(3)
+	a.expectBid(`"pmax":18`)
+}

@@ -16,3 +16,6 @@
 
 If a new unit shares the name of one that stays, a past row under that name is ambiguous, and all the files are rejected. `inputs.problem` names the row, but nothing warns beforehand. Give it the unit's number.
 A test of the files found it. No fix has been tried: the row would have to be read by the file of its own interval, which the agent may no longer have. `TestAPastRowKeepsOutNoFileOnceAnotherUnitSharesItsName`
+
+If one amendment retires a unit and gives its name to a new one, the old unit counts as renumbered. Any request that it ever had then keeps the region out until all inputs are discarded. `warnings` says so beforehand.
+A test of the fixes found it. To doubt the request, as a row is, should cure it, which was not tried. `TestAUnitThatIsReplacedUnderItsNameKeepsNoRegionOut`
