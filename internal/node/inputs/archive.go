@@ -87,12 +87,16 @@ type traces struct {
 	gaps   []error // among those writes
 }
 
-func (a *archive) trace(interval uint64) (t traces) {
-	// A run may know of one opening fewer than the last did, but never of two.
-	isLate := func(w vault.Write) (late, known bool) {
+// isFrom picks the writes that may be about an interval or a later one.
+// A run may know of one opening fewer than the last did, but never of two.
+func isFrom(interval uint64) func(vault.Write) (late, known bool) {
+	return func(w vault.Write) (late, known bool) {
 		p, known := progressOf(w)
 		return p.passed+1 >= interval, known
 	}
+}
+
+func (a *archive) trace(interval uint64) (t traces) {
 	var tip vault.Ref
 	var at progress
 	endChain := func() {
@@ -105,7 +109,7 @@ func (a *archive) trace(interval uint64) (t traces) {
 		}
 		tip, at = vault.Ref{}, progress{}
 	}
-	for w, err := range a.history.Since(isLate) {
+	for w, err := range a.history.Since(isFrom(interval)) {
 		if err != nil {
 			t.gaps = append(t.gaps, err)
 			continue
@@ -173,7 +177,14 @@ func (s *Store) findSavedOnDisk() (*contents, *bid) {
 		return nil, nil
 	}
 	t := a.trace(n)
-	for _, write := range slices.Concat(t.whole, t.cutShort) {
+	writes := slices.Concat(t.whole, t.cutShort)
+	// A run that had just rejoined may have written nothing for some intervals before its bid.
+	if !t.before.IsZero() {
+		writes = append(writes, t.before)
+	} else if s.hasLeft && len(writes) == 0 && !t.pruned {
+		writes = a.lastWrites(n)
+	}
+	for _, write := range writes {
 		if c, err := a.contentsAt(write, n); err == nil { // otherwise a read of the interval will look again
 			if b := s.findSaved(c); b != nil {
 				return c, b
@@ -181,6 +192,19 @@ func (s *Store) findSavedOnDisk() (*contents, *bid) {
 		}
 	}
 	return nil, nil
+}
+
+// lastWrites is for a disk that ends well before an interval. It returns the last write of each of the newest chains.
+func (a *archive) lastWrites(interval uint64) (tips []vault.Ref) {
+	for back := uint64(1); len(tips) == 0 && interval > 0; back *= 2 {
+		interval -= min(back, interval)
+		for w, err := range a.history.Since(isFrom(interval)) {
+			if err == nil {
+				tips = append(slices.DeleteFunc(tips, func(tip vault.Ref) bool { return tip == w.Before }), w.Ref)
+			}
+		}
+	}
+	return tips
 }
 
 // mapBefore returns what the vault held just before an interval opened, or nil if the disk does not have that.

@@ -156,10 +156,14 @@ func (s *Store) findSaved(c *contents) *bid {
 		return b
 	}
 	// That run may have bid under a roster which these contents had not heard of, or have since left behind.
-	noted := Terms{Region: s.regionOf(c, c.notedFile()), File: c.notedFile()}
+	files := appendNew([]pool.Hash{c.notedFile()}, c.setup().Files...)
+	for _, t := range s.outlook.terms() {
+		files = appendNew(files, t.File)
+	}
 	limits := []grid.OfferLimits{c.offerLimits(), s.saved.Offers, s.outlook.Present.Offers}
 	limits = slices.CompactFunc(limits, grid.OfferLimits.Equal)
-	for _, t := range append([]Terms{noted}, s.outlook.terms()...) {
+	for _, file := range files {
+		t := Terms{Region: s.regionOf(c, file), File: file}
 		for _, t.Offers = range limits {
 			if b := s.opener(s.saved.Commitment, c, c.bidUnder(t, n)); b != nil {
 				return b

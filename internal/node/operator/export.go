@@ -19,6 +19,8 @@ func (region Region) export(ctx context.Context, interval uint64, saved pool.Has
 		return nil, err
 	case !read.Opened:
 		return nil, fmt.Errorf("%w: interval %d has not opened, so nothing has been bid in it", inputs.ErrInvalid, interval)
+	case read.Unrecorded:
+		return nil, errUnseen(interval)
 	case read.Opening == nil:
 		return nil, fmt.Errorf("%w: its bid was lost, or is from before format 3", inputs.ErrGone)
 	}

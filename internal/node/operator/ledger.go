@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -38,22 +39,30 @@ func (region Region) read(ctx context.Context, interval uint64, saved pool.Hash)
 	return read, err
 }
 
-// readWithFile holds an inferred bid to the interval's outcome. A region that has left the pool may never be let to
-// read that again, so the caller may say which commitment it has.
+// readWithFile holds an inferred or missing bid to the interval's outcome. A region that has left the pool may never
+// be let to read that again, so the caller may say which commitment it has.
 func (region Region) readWithFile(ctx context.Context, interval uint64, saved pool.Hash) (*inputs.Interval, func() ([]byte, error), error) {
 	read, file, err := region.Inputs.ReadWithFile(interval)
-	if err != nil || !read.Inferred {
+	inferred := err == nil && read.Inferred
+	if missing := errors.Is(err, inputs.ErrGone) || err == nil && read.Unrecorded; !inferred && !missing {
 		return read, file, err
 	}
 	part, known := region.savedPart(ctx, interval)
-	if !known && saved.IsZero() {
-		return nil, nil, fmt.Errorf("%w: it never saw the outcome of interval %d, and can read no replica's API; try again, or add "+
-			"?commitment= and the region's inputs_commitment from that dispatch", inputs.ErrUnsure, interval)
-	}
-	if !known {
+	switch {
+	case known:
+	case !saved.IsZero():
 		part = inputs.Saved{Covered: interval, Commitment: saved}
+	case inferred:
+		return nil, nil, errUnseen(interval)
+	default:
+		return read, file, err
 	}
 	return region.Inputs.ReadSaved(interval, part)
+}
+
+func errUnseen(interval uint64) error {
+	return fmt.Errorf("%w: it never saw the outcome of interval %d, and can read no replica's API; try again, or add "+
+		"?commitment= and the region's inputs_commitment from that dispatch", inputs.ErrUnsure, interval)
 }
 
 func (region Region) savedPart(ctx context.Context, interval uint64) (saved inputs.Saved, known bool) {
