@@ -169,7 +169,11 @@ func (n *agentNode) carryMissedEdit() {
 	for _, v := range f.ofVault {
 		delete(figures, v.Digest())
 	}
-	edit := folder.Edit{Was: own[unedited].Region, Is: f.ofVault[0].Region}
+	namedAs := n.machine.Pool().Current().Member(n.self) // a rename that is enrolled is no edit
+	if i := slices.IndexFunc(f.enrolments, f.ofVault[0].IsNamedAs); i >= 0 {
+		namedAs = f.enrolments[i]
+	}
+	edit := folder.Edit{Was: f.withNamesOf(namedAs, own[unedited]).Region, Is: f.ofVault[0].Region}
 	for _, m := range slices.Concat(n.enrolmentsAhead(), n.enrolmentsAside()) {
 		if v := f.fittingMember(m); v != nil && v != f.filed && !slices.Contains(f.ofVault, v) {
 			n.carry(edit, v, slices.Concat(slices.Collect(maps.Values(figures))...))

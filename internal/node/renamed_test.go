@@ -210,3 +210,41 @@ func TestARenameAwaitsItsAmendment(t *testing.T) {
 	}
 	p.expectName("Biomass")
 }
+
+func TestAStandbyTakesNoScheduledRenameForAnEdit(t *testing.T) {
+	p := newEditedPool(t)
+	p.startAll()
+	p.expectBid(0)
+	enrol := func(name string, added ...int) *folder.Enrolment {
+		party, path := p.party(p.self), filepath.Join(t.TempDir(), "new.json")
+		next := party.Region.Clone()
+		nameUnit(name)(next)
+		for _, id := range added {
+			next.Gens = append(next.Gens, grid.Gen{ID: id, Bus: next.Buses[0].ID})
+		}
+		check(folder.WriteRegion(path, next))
+		return must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+	}
+	schedule := func(e *folder.Enrolment, from uint64) {
+		before := p.replicas[1].Pool()
+		p.enrolFrom(before, e, from)
+		p.until("the folder has the amendment", func() bool { return must(p.party(p.self).LoadPool()).Newest().Version > before.Newest().Version })
+	}
+	schedule(enrol("Gas", 999), 3)
+	schedule(enrol("Biomass", 999), 6)
+	var third *folder.Enrolment
+	var standby func()
+	p.restartAfter(func() { third, standby = enrol("Biomass", 999, 1000), p.copyFolder() })
+	for range 3 {
+		p.expectBid(0)
+	}
+	p.stop(p.self)
+	standby()
+	p.takeOver()
+	p.expectBid(0)
+	p.expectBid(0)
+	schedule(third, 8)
+	p.expectBid(0)
+	p.expectBid(0)
+	p.expectName("Biomass")
+}

@@ -69,7 +69,7 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err := cmp.Or(checkMarket(p.Newest(), next), checkReserveNumbers(p, next), checkHasStandIns(p.Newest(), next)); err != nil {
 		return err
 	}
-	if err := c.checkCompensation(p.Newest(), next); err != nil {
+	if err := cmp.Or(checkTurnedTies(p.Newest(), next), c.checkCompensation(p.Newest(), next)); err != nil {
 		return err
 	}
 	if err := checkStaysHeld(p.Newest(), next); err != nil && !c.AllowRefusals {

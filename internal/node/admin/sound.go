@@ -91,3 +91,31 @@ func checkReserveNumbers(p *pool.Pool, next *pool.Roster) error {
 	}
 	return inputs.CheckReserveNumbers(earlier, next.Settings.Market.ReserveRules)
 }
+
+// checkTurnedTies refuses to turn a tie round under an interface that keeps its sign for it, and so would be reversed.
+func checkTurnedTies(now, next *pool.Roster) error {
+	ties, turned := map[int]pool.Tie{}, map[int]bool{}
+	for _, m := range now.Agents {
+		for _, tie := range m.Territory.Ties {
+			ties[tie.Branch] = tie
+		}
+	}
+	for _, m := range next.Agents {
+		for _, tie := range m.Territory.Ties {
+			if was, had := ties[tie.Branch]; had && (was.From == tie.To || was.To == tie.From) {
+				turned[tie.Branch] = true
+			}
+		}
+	}
+	for _, was := range now.Settings.Market.Interfaces {
+		for _, is := range next.Settings.Market.Interfaces {
+			for _, signed := range is.Branches {
+				if branch := max(signed, -signed); is.ID == was.ID && turned[branch] && slices.Contains(was.Branches, signed) {
+					return fmt.Errorf("tie %d would be turned round, and interface %d would then count its flow the wrong way: "+
+						"give that --interface again in this amendment, with %d in place of %d", branch, is.ID, -signed, signed)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -66,4 +67,27 @@ func TestNoUnitIsLostBesideGatewaysThatLackTheOutsidesUnits(t *testing.T) {
 	lost := grid.NamedContingency{Name: "unit", Gens: p.Pool.Newest().Agents[0].Territory.Gens[:1]}
 	_, err := pass(t, p, 10, withMarket(grid.Market{Contingencies: grid.Contingencies{Named: []grid.NamedContingency{lost}}}), Checks{})
 	pooltest.WantError(t, err, "lack the units outside the pool")
+}
+
+func TestATieOnAnInterfaceIsTurnedRoundOnlyWithItsSign(t *testing.T) {
+	p := pooltest.New(4, 2)
+	tie := p.Pool.Newest().Agents[0].Territory.Ties[0]
+	mapped := func(signed int) grid.Market {
+		return grid.Market{Interfaces: []grid.Interface{{ID: 1, Branches: []int{signed}}}}
+	}
+	p.SetMarket(mapped(tie.Branch))
+	now := p.Pool.Newest()
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: "a new case"}
+	for _, end := range []int{now.Agents[0].Party.ID, tie.Neighbour} {
+		m := *now.Member(pool.Agent(end))
+		m.Territory.Ties = slices.Clone(m.Territory.Ties)
+		turned := &m.Territory.Ties[slices.IndexFunc(m.Territory.Ties, func(t pool.Tie) bool { return t.Branch == tie.Branch })]
+		turned.From, turned.To = tie.To, tie.From
+		a.Enrol = append(a.Enrol, pool.Enrol(p.Pool.Founding.Name, m, p.Secret(m.Party)))
+	}
+	checks := Checks{AllowRefusals: true}
+	pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would be turned round")
+	a.Settings = new(now.Settings)
+	a.Settings.Market = mapped(-tie.Branch)
+	must(0, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)))
 }

@@ -76,7 +76,10 @@ func (c claim) lapsingAt(st *stage) claim { return claim{Standing: lapsed, For: 
 
 // after returns what a stage makes of the claim of an input for an interval.
 func (c claim) after(st *stage, t topic, interval uint64) claim {
-	if c.Standing == lapsed || c.Standing == doubted || st.version < c.Version {
+	if c.Standing == lapsed {
+		return c.renamedAt(st, t)
+	}
+	if c.Standing == doubted || st.version < c.Version {
 		return c
 	}
 	if moved := st.renumber(t, c.For); moved != t {
@@ -92,7 +95,7 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 		return c.afterStaying(st, t, interval)
 	case c.Standing == away:
 		if st.of(of) != nil { // the number has gone to a newcomer, for which nobody could take the input to be meant
-			return c.lapsingAt(st)
+			return c.lapsingAt(st).renamedAt(st, t)
 		}
 	case c.Standing == early && fate == renumbered && interval < st.from: // it never counted, and cannot be taken back
 		return c.lapsingAt(st)
@@ -101,11 +104,11 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 	case fate == renumbered:
 		c.Standing = misread
 	case c.Standing == early: // its amendment was undone, and may be made again
-	case fate == gone && !st.standIn && st.successorOf(of, c.For[0]) != 0: // it may only have got another number
+	case fate == gone && !st.standIn && st.successorsOf(of, c.For[0]) != nil: // it may only have got another number
 		if lists[t.List].name == "flows" {
 			return c.lapsingAt(st)
 		}
-		return claim{Standing: doubted, Or: [2]int{st.successorOf(of, c.For[0])}}
+		return claim{Standing: doubted, Or: [2]int{st.successorsOf(of, c.For[0])[0]}}
 	case fate == gone:
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out
@@ -341,13 +344,13 @@ func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
 // claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
 // each time, and that says nothing new of the rows that were there before.
 func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
-	namesakes := namesakesIn(c.spans(filedClaimsKey))
+	namesakes := namesakesIn(c.spans(filedClaimsKey), f)
 	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
 		if former, has := f.Former[int(e.interval)]; has && e.isAmong(former) && !e.isAmong(f.Rows[int(e.interval)]) {
 			return c.course.formerClaim(held)
 		}
 		is := c.course.newClaim(e.topic, e.interval)
-		if held == is && len(namesakes) == 0 {
+		if held == is && len(namesakes.left) == 0 {
 			return is
 		}
 		var named *meaning
@@ -358,7 +361,11 @@ func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
 			return namesakes.claimOf(e, named, earlier[e.interval].Inputs, c.course.at(0), is)
 		}
 		// A row that names something else is new, though its number and its figures are the same.
-		if held.namesAnother(lists[e.List].noun, named) {
+		then := held
+		if held.Standing == lapsed { // its equipment may have been renamed by its interval
+			then = c.course.follow(filedClaimsKey, c.course.through(e.interval), held, e.topic, e.interval)
+		}
+		if namesakes.namesAnother(e.topic, then, named) {
 			return is
 		}
 		return held

@@ -180,6 +180,9 @@ func (c *course) at(interval uint64) *stage { return c.stages[len(c.through(inte
 func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
 	for i, s := range t.subjects() {
 		f := st.numbering.fateOf(s, was[i])
+		if f == replaced && st.followsATurn(s, was[i]) {
+			f = stays
+		}
 		switch {
 		case st.missed && st.of(s) != nil:
 			f = stays
@@ -199,6 +202,14 @@ func (st *stage) shifts(t topic) bool { return st.shifted[t.subjects()[0]] }
 // turns reports whether a stage gives the other sign to a loss point.
 func (st *stage) turns(t topic, was [2]*meaning) bool {
 	return lists[t.List].name == "flows" && st.of(t.subjects()[0]).isTurnedFrom(was[0])
+}
+
+// followsATurn reports whether an interface has the other sign for a branch which a stage turns round.
+func (st *stage) followsATurn(s subject, was *meaning) bool {
+	return s.noun == "interface" && slices.ContainsFunc(was.At, func(signed int) bool {
+		branch := subject{"branch", max(signed, -signed)}
+		return slices.Contains(st.of(s).At, -signed) && st.of(branch).isTurnedFrom(st.before.of(branch))
+	})
 }
 
 // has reports whether a topic's numbers are in use.
@@ -236,20 +247,6 @@ func (st *stage) corrects(s subject, announced *meaning) bool {
 	return st.numberOf(s.noun, announced) == 0
 }
 
-// successorOf is the lowest number that a stage gives to a branch which is new in the place of one with no name, or 0.
-func (st *stage) successorOf(s subject, was *meaning) int {
-	if s.noun != "branch" || was == nil || was.Name != "" {
-		return 0
-	}
-	for _, id := range slices.Sorted(maps.Keys(st.numbering[s.noun])) {
-		isThere := func(n numbering) bool { m := n[s.noun][id]; return m != nil && slices.Equal(m.At, was.At) }
-		if isThere(st.numbering) && !isThere(st.before) {
-			return id
-		}
-	}
-	return 0
-}
-
 // numberOf is the lowest number under which a stage has something, or 0.
 func (st *stage) numberOf(noun string, m *meaning) (lowest int) {
 	for id, other := range st.numbering[noun] {
@@ -263,16 +260,17 @@ func (st *stage) numberOf(noun string, m *meaning) (lowest int) {
 // bringsAnew reports whether a topic that returns with a stage has had a life elsewhere, of which old inputs know
 // nothing. A line that was only left out of the model for a while has not.
 func (st *stage) bringsAnew(t topic, was [2]*meaning) bool {
-	s := t.subjects()[0]
+	return len(t.subjects()) > 1 || st.bringsFromElsewhere(t.subjects()[0], was[0]) // a product is bought anew
+}
+
+func (st *stage) bringsFromElsewhere(s subject, was *meaning) bool {
 	switch {
-	case len(t.subjects()) > 1: // a product is bought anew
-		return true
 	case s.noun == "bus":
 		return has(st.newBuses, s.id)
 	case s.noun == "generator":
 		return has(st.newGens, s.id)
-	case was[0] != nil && (s.noun == "branch" || s.noun == "link"):
-		return slices.ContainsFunc(was[0].At, func(bus int) bool { return has(st.newBuses, bus) })
+	case was != nil && (s.noun == "branch" || s.noun == "link"):
+		return slices.ContainsFunc(was.At, func(bus int) bool { return has(st.newBuses, bus) })
 	}
 	return len(st.newBuses) > 0
 }

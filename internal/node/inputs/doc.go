@@ -27,7 +27,8 @@
 //
 // bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the
 // region's next file until its time. refit.go sees that inputs then still mean what they did, by numbers.go, course.go,
-// claims.go, standing.go, twins.go, namesakes.go, gateways.go and takeover.go, and inforce.go leaves out those that do not.
+// claims.go, standing.go, twins.go, namesakes.go, successors.go, gateways.go and takeover.go,
+// and inforce.go leaves out those that do not.
 // doubts.go and reused.go have the region sit out where nothing says what a number meant.
 // offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
 // operator should look at.

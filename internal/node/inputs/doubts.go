@@ -15,7 +15,8 @@ type doubt struct {
 	key      string // of its claims
 	interval uint64
 	topic
-	other topic // that it may be meant for, or the same
+	other  topic // that it may be meant for, or the same
+	isGone bool  // nothing can be given under its own number
 }
 
 func (d doubt) String() string {
@@ -27,7 +28,9 @@ func (d doubt) String() string {
 	case standingClaimsKey:
 		what, cure = "the "+name+" in region.json", "change them there"
 	}
-	if d.other != d.topic {
+	if d.isGone {
+		again = d.other.String()
+	} else if d.other != d.topic {
 		again += ", and for " + d.other.String()
 	}
 	return fmt.Sprintf("%s are for %v, and nothing shows whether they were given before or after a change of meaning; "+
@@ -57,7 +60,7 @@ func (c *contents) doubts(by uint64) []doubt {
 			case held.Standing != doubted:
 				settled[f] = max(settled[f], rank(key, interval))
 			case interval >= last[f].interval:
-				last[f] = doubt{key, interval, t, topic{t.List, held.Or}}
+				last[f] = doubt{key, interval, t, topic{t.List, held.Or}, lists[t.List].noun == "branch" && !c.course.at(by).hasAll(t)}
 			}
 		}
 	}

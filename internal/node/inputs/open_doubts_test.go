@@ -99,3 +99,10 @@ func TestAUnitThatIsReplacedUnderItsNameKeepsNoRegionOut(t *testing.T) {
 	a.runTo(3)
 	a.expectBid(`"pmax":18`)
 }
+
+func TestNoLineIsBidTurnedRoundUnderItsOldSignOnAnInterface(t *testing.T) {
+	if openbug.Expect(t, `has the loads \[.+\], want \[\]`) {
+		return
+	}
+	withTurnedLine(t).ExpectLoads(1, false) // the region must sit out
+}

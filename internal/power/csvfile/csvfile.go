@@ -120,18 +120,20 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 	return nil
 }
 
-// Numbered lists the equipment that a good file gives by number, and not by name. That is in the format's second column.
-func (f Format) Numbered(data []byte) []int {
+// Equipment lists what a good file gives by number, and the names that it gives. They are in the format's second column.
+func (f Format) Equipment(data []byte) (numbered []int, named []string) {
 	l, fault := f.layoutOf(textOf(data))
 	if fault != nil {
-		return nil
+		return nil, nil
 	}
-	ids := map[int]bool{}
+	ids, names := map[int]bool{}, map[string]bool{}
 	_ = l.eachRow(func(cells []string, _ int) error { // Parse reports what is wrong
 		if id, err := strconv.ParseFloat(strings.TrimSpace(cells[l.at[1]]), 64); err == nil {
 			ids[int(id)] = true
+		} else {
+			names[cells[l.at[1]]] = true
 		}
 		return nil
 	})
-	return slices.Sorted(maps.Keys(ids))
+	return slices.Sorted(maps.Keys(ids)), slices.Sorted(maps.Keys(names))
 }

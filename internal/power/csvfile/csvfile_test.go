@@ -141,7 +141,8 @@ func TestWordsAreTurnedToNumbersBeforeRowsAreCompared(t *testing.T) {
 }
 
 func TestEquipmentThatIsGivenByNumberIsFoundInAnyColumn(t *testing.T) {
-	if got := loads.Numbered([]byte(wide("mw;interval;bus\r5;1;9\r6;2;Endicott\r7;2;3\rend"))); !slices.Equal(got, []int{3, 9}) {
+	if got, named := loads.Equipment([]byte(wide("mw;interval;bus\r5;1;9\r6;2;Endicott\r7;2;3\rend"))); !slices.Equal(got, []int{3, 9}) ||
+		!slices.Equal(named, []string{"Endicott"}) {
 		t.Errorf("got %v", got)
 	}
 }
@@ -160,7 +161,7 @@ func expectRowsOrError(t *testing.T, text string) {
 		if got := read(format, text); !rowsOrError.MatchString(got) {
 			t.Errorf("the error has no place: %s", got)
 		}
-		format.Numbered([]byte(text))
+		format.Equipment([]byte(text))
 		_ = format.CheckWhole([]byte(text))
 	}
 }

@@ -8,6 +8,9 @@
 
 **Fix.** If an unnamed branch goes as another comes between the same buses, its inputs are [doubted](../../decisions/doubts.md). Its loss point lapses.
 
-**Test.** `TestAnOutageIsDoubtedIfItsBranchGoesAsAnotherComesInItsPlace`.
+At first that held for an outage that had long ended too, so a rebuilt tie kept both its regions out and cost a pool of four its quorum. A test of the fix found that on real processes.
+Now past inputs go with their branch if they leave the new one as its file has it. So do plans, if none of them would change it.
 
-**Cost.** A region that really replaces such a branch, and does not leave the old row in, must give the new one's inputs or sit out.
+**Test.** `TestAnOutageIsDoubtedIfItsBranchGoesAsAnotherComesInItsPlace`, `TestInputsThatHaveEndedAreNotDoubtedWhenTheirBranchIsRebuilt` and the two after it.
+
+**Cost.** A region that really replaces such a branch, and does not leave the old row in, must give the new one's inputs or sit out, if the old one's last status or rating is not the new one's.

@@ -7,7 +7,8 @@
 **Cause.** The vault has no file that awaits its amendment, so a standby makes the missed edit in its own. It found that edit by comparing the vault's file with its `region.json`, and gave up if their equipment differed.
 
 **Fix.** It compares with whichever of its own versions has the equipment of the vault's.
+That version is first given the names of the vault's enrolment. Without that, a test of this fix saw a scheduled rename taken for an edit, and undone in the waiting file.
 
-**Test.** `TestAStandbyMakesAMissedEditInAWaitingFileThoughAnotherHasComeIntoForce`.
+**Test.** `TestAStandbyMakesAMissedEditInAWaitingFileThoughAnotherHasComeIntoForce`, `TestAStandbyTakesNoScheduledRenameForAnEdit`.
 
 **Cost.** None.
