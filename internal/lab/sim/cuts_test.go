@@ -212,3 +212,48 @@ func TestAnAmendmentFarFromAnAbsentRegionStopsNoPoolWithHardLimits(t *testing.T)
 		})
 	}
 }
+
+// shortAfterAnAmendment has region 2 absent with its spur, some region retire a line, and then more load in region 4 than the pool can serve.
+func shortAfterAnAmendment(market grid.Market, retires int) Scenario {
+	return chorded(market, func(interval uint64, c *grid.Case, regionOf map[int]int) {
+		withASpur(func(uint64) int { return 1 })(interval, c, regionOf)
+		c.Gens = slices.DeleteFunc(c.Gens, func(g grid.Gen) bool { return regionOf[g.Bus] == 2 })
+		for i := range c.Branches[:19] {
+			c.Branches[i].LimitMW = 0
+		}
+		if retires != 2 {
+			c.Branches[19].LimitMW = 0
+		}
+		if interval < 3 {
+			ends := map[int][2]int{2: {16, 5}, 4: {10, 11}}[retires]
+			addBranch(c, ends[0], ends[1])
+		}
+		if interval == 4 {
+			c.Buses[10].LoadMW = 5000
+		}
+	}, in(2, 2, Cut(Both)), in(3, 1, retiresALine(retires)))
+}
+
+func TestAMembersShortageCutsNoSignedLoad(t *testing.T) {
+	t.Parallel()
+	noSurplus, noOverload := grid.DefaultMarket(), grid.DefaultMarket()
+	noSurplus.SurplusPrice, noOverload.LinePriceCap = 0, 0
+	for name, c := range map[string]struct {
+		Scenario
+		cutMW float64
+	}{
+		"with a hard limit that plays no part": {shortAfterAnAmendment(noSurplus, 4), 0},
+		"beyond what a hard limit needs":       {shortAfterAnAmendment(noOverload, 2), 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			parts := play(t, c.Scenario, covered(2, 1, 1, 1)).Intervals[4].Outcome.Parts
+			cutMW := 0.0
+			for _, v := range parts[1].Curtailed {
+				cutMW += math.Abs(v.MW)
+			}
+			if math.Abs(cutMW-c.cutMW) > 0.01 || len(parts[3].Outputs.Shortages) == 0 {
+				t.Errorf("the absent region is cut by %v, and the one with the load is short of %v", parts[1].Curtailed, parts[3].Outputs.Shortages)
+			}
+		})
+	}
+}

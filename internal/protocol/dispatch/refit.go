@@ -196,6 +196,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	if err != nil {
 		return kept, nil, err
 	}
+	f.Stranded = f.GivesWay
 	kept.Outputs.Awards, kept.Outputs.Obligations = g.keptReserves(kept.Outputs.Awards, kept.Outputs.Obligations)
 	kept.StandIn = StandInDigest(f)
 	return kept, f, nil

@@ -6,11 +6,13 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// mayBeCut reports whether an absent region has no set points, or has them from a pool that had another grid, other contingencies or interfaces, or fewer hard limits.
+// mayBeCut reports whether an absent region has no set points, or has them from a pool that had another grid, other contingencies or interfaces, or a price on a limit that is now hard.
+// Set points give way only to a hard limit that their cuts could relieve.
 func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
 	if roster.Format < 4 || p.Covered == 0 {
 		return roster.Format >= 4 && !roster.DeclaresTiesOpen(p.Region)
@@ -23,7 +25,12 @@ func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
 	was, is := then.Settings.Market, roster.Settings.Market
 	guardsAlike := was.Contingencies.Equal(is.Contingencies) && slices.EqualFunc(was.Interfaces, is.Interfaces, grid.Interface.Equal)
 	rebuilt := len(then.Agents) != len(roster.Agents) || slices.ContainsFunc(then.Agents, changed)
-	return hard != [4]bool{} && (hard != hardLimits(then) || !guardsAlike || rebuilt)
+	hardened := false
+	for kind, was := range hardLimits(then) {
+		hardened = hardened || hard[kind] && !was
+	}
+	relieves := func(v model.Unbalance) bool { return hard[0] && v.MW > 0 || hard[1] && v.MW < 0 || hard[2] || hard[3] }
+	return (hardened || !guardsAlike || rebuilt) && slices.ContainsFunc(p.Curtailed, relieves)
 }
 
 // checkCuts sees that what a part lists keeps a held region's units within the capacities that it enrolled, if it has no set points.

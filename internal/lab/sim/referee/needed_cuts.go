@@ -59,6 +59,9 @@ func (f *facts) leastCostOfCuts(roster *pool.Roster, r *grid.Region, p *dispatch
 		if hasUnit[v.Bus] {
 			price = min(price, unitPrice)
 		}
+		if p.Covered != 0 {
+			price += 20 * (m.ShortagePrice + m.SurplusPrice + m.LinePriceCap + m.ContingencyPriceCap)
+		}
 		perH += price * math.Abs(v.MW)
 	}
 	return perH

@@ -21,7 +21,11 @@ func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
 func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 	m, c, u, err := s.tryConceding(m, true)
 	if _, unfit := errors.AsType[*Unfit](err); !unfit && anyGivesWay(m) && (err != nil || callsForCuts(m, u) && c.violates(u)) {
-		if cut := s.solveCut(m); cut != nil {
+		cuttable := m
+		if err == nil {
+			cuttable = withSignedWhole(m)
+		}
+		if cut := s.solveCut(cuttable); cut != nil {
 			return cut, nil
 		}
 		if err == nil && m.Meter.Exhausted() { // a replica with more time would find another dispatch

@@ -16,12 +16,16 @@ import (
 // A stand-in that GivesWay is held whole while the pool can bear that. If the pool then has a violation or no dispatch, a second
 // central solve may move output among its units, and shed its loads just before any other. A third holds the result, and is the
 // dispatch. So a cut sets no price, and a region that is cut is checked like any other that is held.
+// One that is Stranded was signed. It is cut only if the pool has no dispatch, and after all that has a price.
 // Witnesses repeat all three. journal/decisions/cuts.md has the reasons.
 
 const (
 	unitCutShare = 0.1 // of the least penalty price, for each MW that a unit moves
 	loadCutShare = 0.9 // of the price of a shortage, or of a surplus if the load is negative
 )
+
+// strandedCutFactor times the sum of the penalty prices is added for a stand-in that was signed. That is twice a firm loop flow's.
+const strandedCutFactor = 20
 
 // A load's price is halved at this size, which few real ones reach. So a false one cannot make up in size for being far from a line.
 const largeLoadMW = 2000
@@ -93,6 +97,11 @@ func cutGroups(m *market.Problem) (groups []*cutGroup) {
 			if len(moves) == 0 {
 				continue
 			}
+			if p := m.Penalties; in.StandIn.Stranded {
+				for k := range moves {
+					moves[k].price += float64(strandedCutFactor * (p.ShortagePrice + p.SurplusPrice + p.LinePriceCap + p.ContingencyPriceCap))
+				}
+			}
 			if byIsland[island] == nil {
 				byIsland[island] = &cutGroup{input: i, island: island, uncut: in.StandIn}
 				groups = append(groups, byIsland[island])
@@ -136,7 +145,7 @@ func callsForCuts(m *market.Problem, u *model.Update) bool {
 	}
 	return slices.ContainsFunc(cutGroups(m), func(g *cutGroup) bool {
 		s, slice := m.In[g.input].StandIn, &u.Slices[g.input]
-		if len(slice.LineShadows) != len(s.LineLimits) { // the region was present in that round
+		if s.Stranded || len(slice.LineShadows) != len(s.LineLimits) { // or the region was present in that round
 			return false
 		}
 		n, lines := interior.StandInNetwork(s), make([]int, len(s.LineLimits))
@@ -167,6 +176,18 @@ func (c *copies) violates(u *model.Update) bool {
 		}
 	}
 	return false
+}
+
+// withSignedWhole returns the market in which only guesses give way.
+func withSignedWhole(m *market.Problem) *market.Problem {
+	in := slices.Clone(m.In)
+	for i := range in {
+		if in[i].GivesWay() && in[i].StandIn.Stranded {
+			whole := *in[i].StandIn
+			whole.GivesWay, in[i].StandIn = false, &whole
+		}
+	}
+	return withInputs(m, in)
 }
 
 // solveCut makes the second and the third solve. It returns nil if nothing gives way, or there is still no dispatch.
