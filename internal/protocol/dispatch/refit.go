@@ -196,7 +196,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	if err != nil {
 		return kept, nil, err
 	}
-	f.Stranded = f.GivesWay
+	f.Stranded, f.LinksRefitted = f.GivesWay, b.Signed.LinksRefitted || r.tookLinks
 	kept.Outputs.Awards, kept.Outputs.Obligations = g.keptReserves(kept.Outputs.Awards, kept.Outputs.Obligations)
 	kept.StandIn = StandInDigest(f)
 	return kept, f, nil
@@ -244,6 +244,8 @@ type refit struct {
 
 	enrolled *interior.Fixed            // empty if there is none, or it is not needed
 	units    map[int]interior.FixedUnit // the enrolled ones, by generator
+
+	tookLinks bool // see takeOutsideLinks
 }
 
 func (r *refit) territory() *pool.Territory {

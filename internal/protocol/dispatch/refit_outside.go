@@ -13,6 +13,7 @@ import (
 //
 // A link is new only if the earlier enrolled stand-in lacks it, since one that was signed under format 3 has its MW and no trade.
 // That one is known only if the region's other equipment has changed too.
+// Nor is a link new that the region signed, unless a refit has retired it: the region may have built it without enrolling.
 func (r *refit) takeOutsideLinks(earlier *interior.Fixed, signed *model.Frozen, held *model.Outputs) {
 	enrolled := r.enrolled.Trade
 	if len(r.enrolled.Buses) == 0 || len(r.Trade.Networks)+len(enrolled.Networks) > 0 || len(r.Trade.Links)+len(enrolled.Links) > grid.MaxInterchange {
@@ -26,7 +27,7 @@ func (r *refit) takeOutsideLinks(earlier *interior.Fixed, signed *model.Frozen, 
 		stated.Links[i].InService = l.InService && has(enrolled, l.ID)
 	}
 	for _, l := range enrolled.Links {
-		if len(earlier.Buses) == 0 || has(earlier.Trade, l.ID) {
+		if len(earlier.Buses) == 0 || has(earlier.Trade, l.ID) || has(stated, l.ID) && !signed.LinksRefitted {
 			continue
 		}
 		if !has(stated, l.ID) {
@@ -42,7 +43,7 @@ func (r *refit) takeOutsideLinks(earlier *interior.Fixed, signed *model.Frozen, 
 			r.Buses[l.Bus] = bus
 		}
 	}
-	r.Stated.Interchange = stated.Figures()
+	r.Stated.Interchange, r.tookLinks = stated.Figures(), len(stated.Links) > 0
 	held.Ruled = heldOn.Unlike(r.Stated.Interchange)
 }
 

@@ -22,8 +22,8 @@ type endOfALink struct {
 	standIn *model.Frozen
 }
 
-// enrol has the link bring some MW to one of the region's two buses, or be gone if that is 0. The region also builds a line.
-func (p *endOfALink) enrol(at int, mw float64) {
+// setLink has the link bring some MW to one of the region's two buses, or be gone if that is 0.
+func (p *endOfALink) setLink(at int, mw float64) {
 	r := p.Regions[3]
 	r.OutsideLinks, r.Buses[0].ShuntMW, r.Buses[1].ShuntMW = nil, 0, 0
 	if mw != 0 {
@@ -32,6 +32,12 @@ func (p *endOfALink) enrol(at int, mw float64) {
 		l.Ends[0].Network, l.Ends[1].Shares = 11, []grid.Gateway{{Bus: link.To, Share: 1}}
 		r.OutsideLinks, r.Buses[at].ShuntMW = []grid.OutsideLink{l}, -mw
 	}
+}
+
+// enrol sets the link, and also builds a line.
+func (p *endOfALink) enrol(at int, mw float64) {
+	p.setLink(at, mw)
+	r := p.Regions[3]
 	line := r.Lines[0]
 	line.ID = 200 + len(r.Lines)
 	r.Lines = append(r.Lines, line)
@@ -57,13 +63,34 @@ func (p *endOfALink) refit(t *testing.T) *model.StandIn {
 func heldAtTheEndOfALink(mw float64) *endOfALink {
 	p := &endOfALink{Pool: pooltest.NewOn(pooltest.Regions(4, 2), grid.Market{Penalties: grid.DefaultMarket().Penalties})}
 	p.enrol(0, mw)
-	saved := p.Open().Save()
-	p.part, p.standIn = saved.Parts[3], p.StandIns(saved)[3]
+	p.sign()
 	return p
 }
 
+func (p *endOfALink) sign() {
+	saved := p.Open().Save()
+	p.part, p.standIn = saved.Parts[3], p.StandIns(saved)[3]
+}
+
+func TestAHeldRegionKeepsTheFigureThatItSignedForALinkThatItHadNotEnrolled(t *testing.T) {
+	for _, inService := range []bool{true, false} {
+		p := heldAtTheEndOfALink(0)
+		if p.setLink(0, 8); !inService {
+			p.Regions[3].OutsideLinks[0].InService, p.Regions[3].Buses[0].ShuntMW = false, 0
+		}
+		p.sign()
+		signedMW := p.part.Outputs.LoadMW
+		for range 2 {
+			p.enrol(0, 5)
+			if p.refit(t); p.part.Outputs.LoadMW != signedMW {
+				t.Errorf("it signed a load of %g MW, and is held at %g", signedMW, p.part.Outputs.LoadMW)
+			}
+		}
+	}
+}
+
 func TestAHeldRegionFollowsALinkFromTheOutsideThatIsRetiredOrBuilt(t *testing.T) {
-	for _, figuresMW := range [][]float64{{8, 8, 0, 0, 5}, {0, 8, 8, 0}} {
+	for _, figuresMW := range [][]float64{{8, 8, 0, 0, 5}, {0, 8, 8, 0, 5}} {
 		p := heldAtTheEndOfALink(figuresMW[0])
 		madeMW := p.part.Outputs.Gens[0].MW
 		for _, mw := range figuresMW[1:] {
@@ -106,4 +133,37 @@ func TestAHeldRegionsExportIsBlamedForAnotherLoadIfItsLinksAreTheSame(t *testing
 	pooltest.Expect(t, "the true export", bid.Check(p.Pool.Pool, held), "")
 	bid.Data.Buses[0].LoadMW++
 	pooltest.WantError(t, bid.Check(p.Pool.Pool, held), "but signed for")
+}
+
+// checkOtherLoad checks an export against a dispatch in which its region is held after a new enrolment, at some MW more than it bid.
+func (p *endOfALink) checkOtherLoad(enrol func(), moreMW float64) error {
+	bid := &document.Bid{Region: 4, Interval: 1, Data: p.Regions[3].Clone(), Commitment: p.part.Commitment}
+	enrol()
+	p.Save(4)
+	held := *p.Latest()
+	held.Parts[3] = p.part
+	held.Parts[3].Outputs.LoadMW += moreMW
+	return bid.Check(p.Pool.Pool, &held)
+}
+
+func TestAHeldLoadDiffersFromItsExportByNoMoreThanTheLinksThatItMayHaveRetired(t *testing.T) {
+	for moreMW, want := range map[float64]string{-1: "but signed for", 0: "", 8: "", 9: "but signed for"} {
+		p := heldAtTheEndOfALink(8)
+		pooltest.Expect(t, "the export", p.checkOtherLoad(func() { p.setLink(0, 0); p.EnrolStandIn(4) }, moreMW), want)
+	}
+}
+
+func TestAnExportIsNotBlamedForALinkFromTheOutsideThatWasBuilt(t *testing.T) {
+	p := heldAtTheEndOfALink(0)
+	pooltest.Expect(t, "the export", p.checkOtherLoad(func() { p.enrol(0, 8) }, -8), "")
+}
+
+func TestAnExportsLoadIsComparedThoughItsHeldRegionHasBuiltALine(t *testing.T) {
+	if openbug.Expect(t, "another load passes") {
+		return
+	}
+	p := heldAtTheEndOfALink(0)
+	if p.checkOtherLoad(func() { p.enrol(0, 0) }, -8) == nil {
+		t.Error("another load passes")
+	}
 }

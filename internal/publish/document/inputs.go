@@ -114,18 +114,35 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
 		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
 	}
-	held := err == nil && o.Last() != b.Interval
-	return b.checkSums(part, held && hadOtherProducts(p, roster), held && b.mayHaveOtherLinks(p, roster))
+	if err != nil || o.Last() == b.Interval {
+		return b.checkSums(part, false, 0, 0)
+	}
+	lessMW, moreMW := b.otherLinksMW(p, roster, part)
+	return b.checkSums(part, hadOtherProducts(p, roster), lessMW, moreMW)
 }
 
-// mayHaveOtherLinks reports whether a region that is held under a roster may have retired or built a link from the outside since it bid.
-func (b *Bid) mayHaveOtherLinks(p *pool.Pool, r *pool.Roster) bool {
-	if len(b.Data.Outside) > 0 || r.Enrolled(b.Region) == nil {
-		return false
-	}
+// otherLinksMW bounds how far a region's held load may have moved since it bid, with the links from the outside that it retired or built.
+// It gains one only along with other equipment. No roster or part shows that link, so nothing bounds it.
+func (b *Bid) otherLinksMW(p *pool.Pool, r *pool.Roster, part *dispatch.Part) (lessMW, moreMW float64) {
 	first, _ := p.Version(1)
-	mayRetire := len(b.Data.OutsideLinks) > 0 && first.Enrolled(b.Region) != r.Enrolled(b.Region)
-	return mayRetire || !r.Member(pool.Agent(b.Region)).Territory.Equal(new(pool.TerritoryOf(b.Data)))
+	if len(b.Data.Outside) > 0 || r.Enrolled(b.Region) == nil || r.Enrolled(b.Region) == first.Enrolled(b.Region) {
+		return 0, 0
+	}
+	territory, had := pool.TerritoryOf(b.Data), false
+	for version := 1; version <= r.Version; version++ {
+		then, _ := p.Version(version)
+		m := then.Member(pool.Agent(b.Region))
+		if m != nil && m.Territory.Equal(&territory) {
+			had = true
+		} else if had {
+			return math.Inf(1), math.Inf(1)
+		}
+	}
+	for _, l := range b.Data.Trade().On(part.Outputs.Ruled).Links {
+		mw := grid.Trade{Links: []grid.OutsideLink{l}}.LoadMW()
+		lessMW, moreMW = lessMW+max(mw, 0), moreMW+max(-mw, 0)
+	}
+	return lessMW, moreMW
 }
 
 // hadOtherProducts reports whether a region that is held under a roster may have lost some of its awards to an amendment.
@@ -140,8 +157,8 @@ func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
 
 // checkSums catches a region that committed to one story, and signed the load or the cost of another.
 // A part that has lost awards keeps the cost that was signed, which may be more by as much as was offered of those.
-// One that may have gained or lost a link from the outside has another load, which no bid shows.
-func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards, mayHaveOtherLinks bool) error {
+// Its load may be less or more than the bid's by so many MW.
+func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards bool, lessMW, moreMW float64) error {
 	var loadMW, sizeMW, costPerH, sizePerH float64
 	for _, bus := range b.Data.Buses {
 		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
@@ -169,9 +186,7 @@ func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards, mayHaveOtherLinks bo
 	costPerH = min(max(part.Outputs.CostPerH, costPerH), costPerH+lostPerH)
 	own := b.Data.Trade()
 	loadMW += own.On(part.Outputs.Ruled).LoadMW() - own.LoadMW()
-	if mayHaveOtherLinks {
-		loadMW = part.Outputs.LoadMW
-	}
+	loadMW = min(max(part.Outputs.LoadMW, loadMW-lessMW), loadMW+moreMW)
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
 	if out := &part.Outputs; differs(loadMW, out.LoadMW, sizeMW) || differs(costPerH, out.CostPerH, sizePerH) {
 		return fmt.Errorf("region %d committed to it, with %.3f MW of load at a cost of $%.2f/h, but signed for %.3f MW at $%.2f/h",

@@ -12,7 +12,7 @@ func TestAnExportIsNotBlamedForAwardsThatAnAmendmentDropped(t *testing.T) {
 	b := &Bid{Data: &grid.Region{Reserves: []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 50, Price: 10}}}}
 	for costPerH, fits := range map[float64]bool{-1: false, 200: true, 500: true, 501: false} {
 		part := &dispatch.Part{Outputs: model.Outputs{CostPerH: costPerH}}
-		if (b.checkSums(part, true, false) == nil) != fits || b.checkSums(part, false, false) == nil {
+		if (b.checkSums(part, true, 0, 0) == nil) != fits || b.checkSums(part, false, 0, 0) == nil {
 			t.Errorf("a cost of $%g/h is misjudged", costPerH)
 		}
 	}
@@ -22,7 +22,7 @@ func TestAProductThatStillHasItsAwardsExcusesNoCost(t *testing.T) {
 	b := &Bid{Data: &grid.Region{Reserves: []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 50, Price: 10}}}}
 	for costPerH, fits := range map[float64]bool{200: true, 201: false} {
 		part := &dispatch.Part{Outputs: model.Outputs{CostPerH: costPerH, Awards: []model.Award{{Gen: 1, Product: 1, MW: 20}}}}
-		if (b.checkSums(part, true, false) == nil) != fits {
+		if (b.checkSums(part, true, 0, 0) == nil) != fits {
 			t.Errorf("a cost of $%g/h is misjudged", costPerH)
 		}
 	}
