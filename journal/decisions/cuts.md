@@ -52,3 +52,5 @@ A signed stand-in gives way only after an amendment that may have stranded it. A
 
 - Under limits that were already hard, the absent region retired a line, or more contingencies were guarded. Those count now: `TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits`. So does any member that joins, leaves or enrols anew, [however far away](../bugs/network/far-amendment-strands-a-held-region.md). An outage does not.
 - The region had signed a shortage, whose price the amendment took away. The refit now puts that load back, and what cannot be served is a cut: `TestAHeldShortageStopsNoPoolWhoseLimitsTurnHard`.
+
+It is cut [only for want of any dispatch](../bugs/network/amendment-cut-a-signed-load.md), and then at a price above a firm loop flow's. To let it give way only where every limit is hard would be simpler, but a pool with some hard limits would be refused again.

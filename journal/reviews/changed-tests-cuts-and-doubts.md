@@ -29,6 +29,8 @@ Under format 4, these four end in that bug's refusal: `TestARegionWhoseStandInIs
 | test | why |
 | --- | --- |
 | `referee/enrolled.go`, `holding.go`, `market.go` | Each change states a new rule exactly, from the true data. |
+| `referee/cuts.go`, in 45ef1842 | It bounds a held exchange in each island, and not in sum. That is the rule of [model.md](../../docs/model.md#cuts), of `cutGroups` and of `check/money.py`. With one island it is the old check. With several, the sum was no rule: it failed right cuts and passed wrong ones. The islands come from the true data. |
+| `mayBeCut`, in the same commit | It allowed cuts after any member's amendment, as the rule does, but also ones that no hard limit called for. It [no longer does](../bugs/network/amendment-cut-a-signed-load.md). |
 | `TestNoOneRegionCanPutALargerScheduleOnAnothersGateways` | It demanded the mixture of schedules. |
 | `TestARulingThatHasChangedSince…`; the rerun of two outside networks | A whole rerun must be exact, and a changed load must be caught. |
 | `TestAMachineAtALoadBusIsNotDispatchedInSilence` | The refusal must name the machine. |

@@ -8,10 +8,12 @@
 
 **Fix.** The refit compares that with the enrolled stand-in's. The region then states 0 for a retired link, and its enrolled figure for a new one. The code that follows a ruling moves the power, with all its guards.
 
-**Cost.** The held `load_mw` then follows from no bid. So against such a dispatch, an export's load is not compared if its region has enrolled other equipment since, or had such a link and has enrolled again. Against the dispatch that covered it, the check is as exact as before.
+**Cost.** The held `load_mw` then follows from no bid. So against such a dispatch, an export's load may differ by the MW of its links if its region has enrolled again. It is not compared if the region has enrolled other equipment since. Against the dispatch that covered it, the check is as exact as before.
 
 **Tests.** `TestAHeldRegionFollowsALinkFromTheOutsideThatIsRetiredOrBuilt` and `TestAnExportIsNotBlamedForALinkFromTheOutsideThatWasRetired`.
 
 **What stays open.** A trade has one entry for a link, so a link that moves to another bus stays at the old one. `TestAHeldRegionFollowsALinkFromTheOutsideToAnotherBus` is expected to fail.
 
 A stand-in of format 3 has its links' MW and no trade, so only the earlier enrolled stand-in shows that a link is new. A refit has that only if other equipment changes too. Nor can it take a link from such a stand-in.
+
+No roster or part shows a new link, and it may be all that joins its network to the pool. To compare the load wherever none shows would blame a true export. `TestAnExportsLoadIsComparedThoughItsHeldRegionHasBuiltALine` is expected to fail.
