@@ -148,7 +148,9 @@ func (b *Bid) otherLinksMW(p *pool.Pool, r *pool.Roster, part *dispatch.Part) (l
 // hadOtherProducts reports whether a region that is held under a roster may have lost some of its awards to an amendment.
 func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
 	for version := 1; version < r.Version; version++ {
-		if then, _ := p.Version(version); len(then.Settings.Market.Products) > 0 && !reflect.DeepEqual(then.Settings.Market.Products, r.Settings.Market.Products) {
+		then, _ := p.Version(version)
+		next, _ := p.Version(version + 1)
+		if had := then.Settings.Market.Products; len(had) > 0 && !reflect.DeepEqual(had, next.Settings.Market.Products) {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@ package document
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -25,5 +26,19 @@ func TestAProductThatStillHasItsAwardsExcusesNoCost(t *testing.T) {
 		if (b.checkSums(part, true, 0, 0) == nil) != fits {
 			t.Errorf("a cost of $%g/h is misjudged", costPerH)
 		}
+	}
+}
+
+func TestAwardsMayBeLostThoughTheirProductsHaveComeBack(t *testing.T) {
+	p := pooltest.NewOn(pooltest.Regions(4, 2), pooltest.Market)
+	p.AddReserves()
+	with := p.Pool.Current().Settings.Market
+	if hadOtherProducts(p.Pool, p.Pool.Current()) {
+		t.Error("the first products excuse a cost")
+	}
+	p.SetMarket(pooltest.Market)
+	p.SetMarket(with)
+	if !hadOtherProducts(p.Pool, p.Pool.Current()) {
+		t.Error("a true export would be blamed")
 	}
 }

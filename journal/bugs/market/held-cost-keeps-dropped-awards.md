@@ -8,6 +8,7 @@
 
 **Fix.** After a change of products, that check lets a held cost be higher by at most what the region offered of products in which it has no award. Against the dispatch that covered it, the check is as exact as before.
 See `TestAnExportIsNotBlamedForAwardsThatAnAmendmentDropped`.
+That first missed products that were taken away and then brought back, which a test of held regions on a real pool found: `TestAwardsMayBeLostThoughTheirProductsHaveComeBack`.
 
 **What stays open.** The `cost` itself, since nothing that a region signs says what an award cost. To sign that would show its offers' prices to its auditors, and was not built.
 `TestAHeldCostHasNothingForAnAwardThatWasDropped` is expected to fail.
