@@ -29,7 +29,9 @@ func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
 	for kind, was := range hardLimits(then) {
 		hardened = hardened || hard[kind] && !was
 	}
-	relieves := func(v model.Curtailment) bool { return hard[0] && v.MW > 0 || hard[1] && v.MW < 0 || hard[2] || hard[3] }
+	relieves := func(v model.Curtailment) bool {
+		return hard[0] && v.MW > 0 || hard[1] && v.MW < 0 || hard[2] || hard[3]
+	}
 	return (hardened || !guardsAlike || rebuilt) && slices.ContainsFunc(p.Curtailed, relieves)
 }
 
