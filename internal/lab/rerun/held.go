@@ -20,7 +20,9 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 		then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
 	}
 	left := c.asLeft(*part)
-	data := c.under(then, bid).Ruled(grid.Terms{Interchange: left.Outputs.Ruled})
+	data := c.under(then, bid)
+	data.Date(part.Covered)
+	data = data.Ruled(grid.Terms{Interchange: left.Outputs.Ruled})
 	standIn, err := standInOf(c.roster, data, &left, c.lastBid[bid.ID])
 	if err != nil {
 		return nil, err

@@ -71,3 +71,31 @@ func TestARulingThatHasChangedSinceIsRerunWithNoOlderExports(t *testing.T) {
 	outvoted(t, secondNetwork, 45)
 	outvoted(t, linkInTheOutside, 45)
 }
+
+func TestAScheduleThatOutlastsAllItsHoldersIsRerunExactly(t *testing.T) {
+	p := pooltest.NewOn(pooltest.AlongAnOutside(30, 30, 30), grid.DefaultMarket())
+	bids := make([]*document.Bid, len(p.Regions))
+	play := func(absent ...int) *signed.Outcome {
+		saved := p.Open(absent...).Save()
+		for i, r := range p.Regions {
+			if saved.Head.Covers(r.ID) {
+				bids[i] = &document.Bid{Region: r.ID, Interval: saved.Head.Interval, Data: r}
+			}
+		}
+		return saved
+	}
+	play()
+	p.Regions = pooltest.AlongAnOutside(0, 0, 0)
+	previous := play(1, 2)
+	c, err := NewCase(p.Pool, play(1, 2, 3), previous, bids, func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !s.FromSaved().Same {
+		t.Errorf("the rerun differs by %+v", s.FromSaved())
+	}
+}

@@ -200,6 +200,44 @@ func TestAnAbsentHoldersGatewaysFollowTheSchedule(t *testing.T) {
 	}
 }
 
+func TestTheNewestScheduleOutlastsItsHolders(t *testing.T) {
+	t.Parallel()
+	for _, market := range marketsAroundAnOutside() {
+		s := aroundAnOutside(market, in(0, 4, Cut(Both)), in(0, 3, Cut(Both)))
+		s.Faults[0].At.Interval, s.Faults[1].At.Interval = 2, 3
+		r := play(t, withExports(s, map[uint64]float64{0: -2, 1: -2, 2: 4}), covered(4, 1, 1, 1), covered(3, 2, 2, 2))
+		want := []grid.Interchange{{Network: 11, ExportMW: 2}}
+		for n := uint64(2); n <= 4; n++ {
+			for _, p := range r.Intervals[n].Outcome.Parts[2:4] {
+				if !slices.Equal(p.Outputs.Ruled, want) {
+					t.Errorf("in interval %d region %d is on %v, want %v", n, p.Region, p.Outputs.Ruled, want)
+				}
+			}
+		}
+	}
+}
+
+func TestTheNewestScheduleOutlastsAnAmendmentThatLeavesItsHolderUndispatched(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, "is back on its old schedule") {
+		return
+	}
+	s := aroundAnOutside(grid.DefaultMarket(), in(0, 4, Cut(Both)), in(0, 3, Cut(Both)), in(3, 1, retiresALine(3)))
+	s.Faults[0].At.Interval, s.Faults[1].At.Interval = 2, 3
+	s = withExports(s, map[uint64]float64{0: -2, 1: -2, 2: 4, 3: 4})
+	data := s.Data
+	s.Data = func(interval uint64) []*grid.Region {
+		regions := data(interval)
+		if interval >= 3 {
+			regions[2].Gens = regions[2].Gens[1:] // so its set points cannot be held
+		}
+		return regions
+	}
+	if p := play(t, s, covered(4, 1, 1, 1)).Intervals[4].Outcome.Parts[3]; len(p.Outputs.Ruled) == 0 {
+		t.Errorf("region %d is back on its old schedule", p.Region)
+	}
+}
+
 func TestAHolderWithNoStandInOfFormat4FollowsTheSchedule(t *testing.T) {
 	if openbug.Expect(t, "keep the old schedule") {
 		return

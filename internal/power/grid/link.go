@@ -84,7 +84,7 @@ type Link struct {
 	Reach Reach `json:"-"`
 	// InForceMW is what it carries as the interval opens, which Region.Under sets too.
 	InForceMW float64 `json:"-"`
-	// Interval tells which of two absent ends was there last: see Region.DateLinks.
+	// Interval tells which of two absent ends was there last: see Region.Date.
 	Interval uint64 `json:"-"`
 }
 
@@ -209,8 +209,9 @@ func (l *Link) reach(rampMinutes float64, inForceMW map[int]float64) {
 	l.Ramp, l.InForceMW = 0, startMW
 }
 
-// DateLinks notes the interval for which the region states its links.
-func (r *Region) DateLinks(interval uint64) {
+// Date notes the interval for which the region states its links, and its figures for the outside.
+func (r *Region) Date(interval uint64) {
+	r.Interval = interval
 	for i := range r.Links {
 		r.Links[i].Interval = interval
 	}

@@ -18,6 +18,8 @@ type OutsideFigures struct {
 	// ReturnMW is what they take of the power that links to the outside bring, and that the ties must carry
 	// back to keep the schedules. AllReturnMW is what that comes to over all the holders.
 	ReturnMW, AllReturnMW float64
+	// Interval is the one for which they are stated, or 0 if they were enrolled: see Region.Date.
+	Interval uint64
 }
 
 // A LinkEnd names the region that a link joins to an outside network.
@@ -59,7 +61,8 @@ func (f OutsideFigures) OfAHolder() bool { return len(f.Interchange) > 0 && !f.I
 // Equal reports whether two sets of figures are the same.
 func (f OutsideFigures) Equal(other OutsideFigures) bool {
 	sameFlows := f.LoopMW == other.LoopMW && f.ReturnMW == other.ReturnMW && f.AllReturnMW == other.AllReturnMW
-	return sameFlows && slices.Equal(f.Interchange, other.Interchange) && slices.Equal(f.Ends, other.Ends) && slices.Equal(f.Followed, other.Followed)
+	return sameFlows && f.Interval == other.Interval &&
+		slices.Equal(f.Interchange, other.Interchange) && slices.Equal(f.Ends, other.Ends) && slices.Equal(f.Followed, other.Followed)
 }
 
 // IsZero reports whether there are no figures.
@@ -104,6 +107,7 @@ func (r *Region) StatedOutside() (f OutsideFigures) {
 		return *r.Stated
 	}
 	f = r.Trade().Stated()
+	f.Interval = r.Interval
 	for i, o := range r.overTies() {
 		returnMW := cuttableMW(o.ExportMW, r.Outside[i].ExportMW) - o.ExportMW
 		f.AllReturnMW += returnMW

@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -128,6 +129,33 @@ func TestAnExportThatNobodyGaveFollowsItsLinkWhileAHolderIsAbsent(t *testing.T) 
 			if got := was.On(ruling.Interchange).Figures(); !slices.Equal(got, is.Figures()) {
 				t.Errorf("with %+v at end %d, it is held on %v, want %v", c, side, got, is.Figures())
 			}
+		}
+	}
+}
+
+// Three holders and a link's end come and go at random, and each gives new figures whenever it is present.
+func TestTheRulingsStayOnceEveryoneWithASayIsAbsent(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 57))
+	figure := func() float64 { return float64(50 * (random.IntN(7) - 3)) }
+	all := append(holdersInARow(make([]OutsideFigures, 3)...), Holder{Region: 5})
+	for interval := range uint64(1000) {
+		for i := range all {
+			h := &all[i]
+			if h.Absent = interval > 0 && random.IntN(2) == 0; h.Absent {
+				continue
+			}
+			h.Stated = OutsideFigures{Interval: interval, Interchange: []Interchange{{LinkFigures + 1, figure()}}}
+			if h.Region != 5 {
+				h.Stated.Interchange = slices.Insert(h.Stated.Interchange, 0, Interchange{9, figure()})
+				h.Stated.Ends, h.Stated.Followed = []LinkEnd{{1, 5}}, []Followed{{Network: 9, Link: 1, PerMW: 1}}
+			}
+		}
+		gone := slices.Clone(all)
+		for i := range gone {
+			gone[i].Absent = true
+		}
+		if before, after := Rule(all), Rule(gone); !maps.EqualFunc(before, after, Ruling.Equal) {
+			t.Fatalf("in interval %d the rulings are %v, and with nobody present %v", interval, before, after)
 		}
 	}
 }

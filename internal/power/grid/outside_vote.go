@@ -2,32 +2,31 @@ package grid
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 )
 
 // A ballot has the figures that regions give for one schedule. They are by region, since a liar may repeat one.
-type ballot struct {
-	holders, ends map[int]float64 // of those present; the second are the members at a link's end
-	absent        map[int]float64
+type ballot map[int]vote
+
+type vote struct {
+	mw    float64
+	isEnd bool   // of a link, and so not a holder's
+	seen  uint64 // the last interval that covered the region, or more than any if it is present
 }
 
 // ballots are by the Network of an Interchange.
-type ballots map[int]*ballot
+type ballots map[int]ballot
 
 func (all ballots) cast(h Holder, x Interchange, isEnd bool) {
 	if all[x.Network] == nil {
-		all[x.Network] = &ballot{map[int]float64{}, map[int]float64{}, map[int]float64{}}
+		all[x.Network] = ballot{}
 	}
-	switch b := all[x.Network]; {
-	case h.Absent:
-		b.absent[h.Region] = x.ExportMW
-	case isEnd:
-		b.ends[h.Region] = x.ExportMW
-	default:
-		b.holders[h.Region] = x.ExportMW
+	seen := uint64(math.MaxUint64)
+	if h.Absent {
+		seen = h.Stated.Interval
 	}
+	all[x.Network][h.Region] = vote{x.ExportMW, isEnd, seen}
 }
 
 func (all ballots) results() map[int]float64 {
@@ -38,18 +37,29 @@ func (all ballots) results() map[int]float64 {
 	return mw
 }
 
-// result is never larger than two regions' figures, if two have any. An absent region's is out of date,
-// so it counts only as that second one.
-func (b *ballot) result() float64 {
-	mw, absentMW := slices.Collect(maps.Values(b.ends)), slices.Collect(maps.Values(b.absent))
-	if len(b.holders) > 0 {
-		mw = append(mw, median(slices.Collect(maps.Values(b.holders))))
+// result is never larger than two regions' figures, if two have any. Those who were seen last decide it, so it stays
+// as it was once all are absent. Any other's figure is out of date, and counts only as that second one.
+func (b ballot) result() float64 {
+	var last uint64
+	for _, v := range b {
+		last = max(last, v.seen)
 	}
-	switch {
-	case len(mw) == 0:
-		return median(absentMW)
-	case len(b.holders)+len(b.ends) == 1 && len(absentMW) > 0:
-		mostMW := max(slices.Max(absentMW), -slices.Min(absentMW))
+	var mw, holdersMW, olderMW []float64
+	for _, v := range b {
+		switch {
+		case v.seen < last:
+			olderMW = append(olderMW, v.mw)
+		case v.isEnd:
+			mw = append(mw, v.mw)
+		default:
+			holdersMW = append(holdersMW, v.mw)
+		}
+	}
+	if len(holdersMW) > 0 {
+		mw = append(mw, median(holdersMW))
+	}
+	if len(b) > 1 && len(olderMW) == len(b)-1 {
+		mostMW := max(slices.Max(olderMW), -slices.Min(olderMW))
 		return min(max(mw[0], -mostMW), mostMW)
 	}
 	return median(mw)

@@ -57,6 +57,7 @@ func codeFigures(c *wire.Coder, list *[]grid.Interchange, mw ...*float64) {
 func codeOutside(c *wire.Coder, f *grid.OutsideFigures) {
 	codeUnlessZero(c, MaxTies, func() bool { return f.IsZero() }, func() {
 		codeFigures(c, &f.Interchange, &f.LoopMW, &f.ReturnMW, &f.AllReturnMW)
+		wire.Uint(c, &f.Interval)
 		wire.Each(c, &f.Ends, grid.MaxInterchange, func(c *wire.Coder, e *grid.LinkEnd) {
 			wire.Uint(c, &e.Link)
 			wire.Uint(c, &e.Region)

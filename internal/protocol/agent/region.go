@@ -56,7 +56,7 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	market := roster.Settings.Market
 	market.Interfaces = roster.LimitableBy(r.self.ID) // the replicas would turn down a report that listed another
 	it.data = it.inputs.Under(market, startsMW)
-	it.data.DateLinks(it.number)
+	it.data.Date(it.number)
 	// The store of inputs keeps the limits. If it ever failed to, a report would convict the agent.
 	if err := check.RegionOffers(it.data, roster.Settings.Offers); err != nil {
 		return nil, nil, err

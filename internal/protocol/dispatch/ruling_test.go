@@ -152,9 +152,6 @@ func TestAnAuditorPassesAHeldSurplusThatWentWithItsSchedule(t *testing.T) {
 }
 
 func TestAScheduleStaysWhenItsLastHolderGoesDown(t *testing.T) {
-	if openbug.Expect(t, "the pool's load moves by") {
-		return
-	}
 	p := pooltest.NewOn(pooltest.AlongAnOutside(30, 30, 30), grid.DefaultMarket())
 	p.Open().Save()
 	p.Regions = pooltest.AlongAnOutside(0, 0, 0)
@@ -164,5 +161,21 @@ func TestAScheduleStaysWhenItsLastHolderGoesDown(t *testing.T) {
 	}
 	if math.Abs(movedMW) > 0.01 {
 		t.Errorf("nobody has given another schedule, and the pool's load moves by %g MW", movedMW)
+	}
+}
+
+// With a later date, a holder that then stays away would decide the schedule once the others leave too.
+func TestAHolderDatesItsSchedulesByTheirInterval(t *testing.T) {
+	p := pooltest.NewOn(pooltest.AlongAnOutside(30, 30, 30), grid.DefaultMarket())
+	r, run := p.Pool.Current(), p.Open().Finish()
+	for i, rep := range run.Reports {
+		pooltest.Expect(t, "the true date", rep.Fits(r, run.Equivalents[i]), "")
+	}
+	for _, date := range []uint64{0, run.Reports[0].Interval + 1} {
+		rep := pooltest.Copy(run.Reports[0])
+		rep.Result.StandIn.Ratings.Outside.Interval = date
+		pooltest.WantError(t, rep.Claim(r).Consistent(&r.Modelled(1).Outline), "other ratings")
+		rep.Values.Ratings.Outside.Interval = date
+		pooltest.WantError(t, rep.Fits(r, run.Equivalents[0]), "another interval")
 	}
 }

@@ -249,6 +249,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := r.CheckStated(rep.Region, rep.Values.Ratings.Outside); err != nil {
 		return err
 	}
+	if f := rep.Values.Ratings.Outside; !f.IsZero() && f.Interval != rep.Interval {
+		return errors.New("the region states the outside's schedules for another interval")
+	}
 	if !territory.HasLinks(rep.Values.Ratings.HVDC) {
 		return errors.New("the region's HVDC links are not those of the roster")
 	}

@@ -2,6 +2,7 @@ package referee
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,14 +15,11 @@ import (
 // regions has each part's data, which for an absent one are those that it last gave or enrolled, or nil.
 func (f *facts) checkRuled(roster *pool.Roster, interval uint64, regions []*grid.Region, parts []dispatch.Part) error {
 	stated := make([][]grid.Outside, len(parts))
-	presentMW, absentMW := map[int][]float64{}, map[int][]float64{}
+	figures := map[int]map[uint64][]float64{} // by network, and by the interval that last covered the holder
 	for i, p := range parts {
-		signedUnder, figures := roster, presentMW
-		if p.Covered != interval {
-			figures = absentMW
-			if p.Covered != 0 {
-				signedUnder = f.roster(f.history[p.Covered].Head.Roster)
-			}
+		signedUnder := roster
+		if p.Covered != interval && p.Covered != 0 {
+			signedUnder = f.roster(f.history[p.Covered].Head.Roster)
 		}
 		if regions[i] == nil || signedUnder.Format < 4 {
 			continue
@@ -31,13 +29,16 @@ func (f *facts) checkRuled(roster *pool.Roster, interval uint64, regions []*grid
 			if !f.honest(pool.Agent(p.Region)) {
 				return nil // its figure is its own word
 			}
-			figures[o.ID] = append(figures[o.ID], o.ExportMW)
+			if figures[o.ID] == nil {
+				figures[o.ID] = map[uint64][]float64{}
+			}
+			figures[o.ID][p.Covered] = append(figures[o.ID][p.Covered], o.ExportMW)
 		}
 	}
 	for i, p := range parts {
 		var want []grid.Interchange
 		for _, o := range stated[i] {
-			if mw := ruledMW(presentMW[o.ID], absentMW[o.ID]); mw != o.ExportMW {
+			if mw := ruledMW(figures[o.ID]); mw != o.ExportMW {
 				want = append(want, grid.Interchange{Network: o.ID, ExportMW: mw})
 			}
 		}
@@ -48,15 +49,16 @@ func (f *facts) checkRuled(roster *pool.Roster, interval uint64, regions []*grid
 	return nil
 }
 
-func ruledMW(presentMW, absentMW []float64) float64 {
-	switch {
-	case len(presentMW) == 0:
-		return middle(absentMW)
-	case len(presentMW) == 1 && len(absentMW) > 0:
-		mostMW := max(slices.Max(absentMW), -slices.Min(absentMW))
-		return math.Copysign(min(math.Abs(presentMW[0]), mostMW), presentMW[0])
+func ruledMW(byCovered map[uint64][]float64) float64 {
+	var newestMW, olderMW []float64
+	for _, covered := range slices.Sorted(maps.Keys(byCovered)) {
+		newestMW, olderMW = byCovered[covered], append(olderMW, newestMW...)
 	}
-	return middle(presentMW)
+	if len(newestMW) == 1 && len(olderMW) > 0 {
+		mostMW := max(slices.Max(olderMW), -slices.Min(olderMW))
+		return math.Copysign(min(math.Abs(newestMW[0]), mostMW), newestMW[0])
+	}
+	return middle(newestMW)
 }
 
 // middle is the median. Of two, it is the one nearer to zero.

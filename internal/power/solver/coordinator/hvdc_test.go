@@ -148,7 +148,7 @@ func TestALinkWithAnAbsentEndComesBackAfterADip(t *testing.T) {
 				data := priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.Ramp, to.InService = c.maxMW, c.ramp, c.maxMW > 0 }))
 				for i, r := range data {
 					data[i] = r.Under(grid.Market{RampMinutes: 5, Penalties: r.Penalties}.WithFormat3(format3), inForceMW)
-					data[i].DateLinks(uint64(n))
+					data[i].Date(uint64(n))
 				}
 				if format3 {
 					c.wantMW = c.format3MW
