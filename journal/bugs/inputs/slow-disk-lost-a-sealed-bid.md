@@ -11,3 +11,8 @@
 **Test.** `TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes`.
 
 **Cost.** One write to the vault in each interval on such a disk, which can delay the first round's answer.
+
+## Still open
+
+A test of this fix ran 13 agents on real processes, with intervals of 60 s and a load every 3 s. With syncs of 3.5 to 6.5 s, 4 of 11 runs had a region absent or an interval not saved, and 0 of 10 without the fix. None failed below 4.5 s.
+By reading, the write is two syncs, so with its answer's own the agent is deaf for three. The fix stays, since a lost bid is the worse harm. To write only where three syncs fit in the patience has not been tried.
