@@ -46,6 +46,9 @@ Every one of those 147 refusals is refused with the region's ties open too, as f
 A region's exchange may shrink with each island by itself. The referee once bounded only the sum over all islands. It so failed a right dispatch (seed 820 of `TestRiggedBidsBreakNoPromise`),
 in which a region exported to one island and lost 0.42 MW of its import from another. It would also have passed an exchange that grew in one island while another shrank. It now bounds each.
 
+It also took no account of the 1 kW that the second solve leaves under every limit. In seed 560 of `TestMixedFaultsBreakNoPromise`, shadow prices of $75,000 made that worth 27 kW of a cut of 3.3 MW, which it called needless.
+With a room of 10 W the cut fell by just that much. A cut now counts as needless if less of it would save more than the room is worth at the dispatch's shadow prices.
+
 ## Signed stand-ins
 
 A signed stand-in gives way only after an amendment that may have stranded it. A test on real processes found two that this missed, each of which had every interval refused.

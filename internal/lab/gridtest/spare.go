@@ -11,37 +11,37 @@ import (
 // nearlyMW is how close to a bound counts as being at it. That errs toward finding no room.
 const nearlyMW = 0.05
 
-// CanSpare reports whether the units could make up for a little of some injections, which are given by bus, at a rate
-// of under so many $/h for the whole. No flow may grow that is at its limit or over it, before or after an outage.
-func (d Dispatch) CanSpare(regions []*grid.Region, outages grid.Contingencies, busMW map[int]float64, perH float64) bool {
+// CanSpare reports whether the units could make up for a share of some injections, which are given by bus, at a rate
+// of under so many $/h for the whole. A share of 0 is any little. No flow may grow that is at its limit or over it, before or after an outage.
+func (d Dispatch) CanSpare(regions []*grid.Region, outages grid.Contingencies, busMW map[int]float64, share, perH float64) bool {
 	n, mw := assemble(regions), d.injections()
 	var units []grid.Gen
 	var moves []span
 	cost := condition{span: span{math.Inf(-1), perH}}
 	for _, g := range n.gens {
 		low, high := limits(g)
-		for _, step := range []float64{-nearlyMW, nearlyMW} {
-			if to := mw[g.ID] + step; low < to && to < high {
-				far := step * math.Inf(1)
+		for _, bound := range []struct{ step, mw float64 }{{-nearlyMW, low}, {nearlyMW, high}} {
+			if to := mw[g.ID] + bound.step; low < to && to < high {
+				far := (bound.mw - mw[g.ID]) / share
 				units, moves, cost.weights = append(units, g), append(moves, span{min(far, 0), max(far, 0)}), append(cost.weights, offerAt(g, to))
 			}
 		}
 	}
 	conditions := []condition{cost}
-	keep := func(k loss, share func(bus int) float64, within span) {
+	keep := func(k loss, shareAt func(bus int) float64, within span) {
 		c, sparedMW := condition{}, 0.0
 		for _, g := range units {
-			weight := share(n.index[g.Bus])
+			weight := shareAt(n.index[g.Bus])
 			if pickups, trips := k.trips[g.ID]; trips {
 				weight = 0
 				for _, p := range pickups {
-					weight += p.share * share(n.index[p.bus])
+					weight += p.share * shareAt(n.index[p.bus])
 				}
 			}
 			c.weights = append(c.weights, weight)
 		}
 		for _, bus := range slices.Sorted(maps.Keys(busMW)) {
-			sparedMW += share(n.index[bus]) * busMW[bus]
+			sparedMW += shareAt(n.index[bus]) * busMW[bus]
 		}
 		c.span = span{within.low + sparedMW, within.high + sparedMW}
 		conditions = append(conditions, c)

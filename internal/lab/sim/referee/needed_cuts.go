@@ -3,6 +3,7 @@ package referee
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -24,10 +25,23 @@ func (f *facts) checkCutsNeeded(roster *pool.Roster, regions []*grid.Region, p *
 		return nil
 	}
 	r := regions[slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == p.Region })]
-	if perH := f.leastCostOfCuts(roster, r, p); d.CanSpare(regions, roster.Settings.Market.Contingencies, cutMW, share*perH) {
+	perH := f.leastCostOfCuts(roster, r, p)
+	part := min(worthOfRoom(d)/((1-share)*perH), 1) // to spare so much at that rate would save more than the room is worth
+	if d.CanSpare(regions, roster.Settings.Market.Contingencies, cutMW, part, share*perH) {
 		return fmt.Errorf("region %d is cut by %v, though less would do", p.Region, p.Curtailed)
 	}
 	return nil
+}
+
+// worthOfRoom is, in $/h, what cuts may cost so as to leave 1 kW under every limit.
+func worthOfRoom(d gridtest.Dispatch) (perH float64) {
+	const roomMW = 1e-3
+	for _, shadows := range []map[int]float64{d.Shadow, d.InterfaceShadow} {
+		for _, id := range slices.Sorted(maps.Keys(shadows)) {
+			perH += roomMW * math.Abs(shadows[id])
+		}
+	}
+	return perH
 }
 
 // leastCostOfCuts prices them as docs/model.md does. A part does not say whether a bus's units gave way or its load, so the cheaper counts.
