@@ -12,7 +12,7 @@ import (
 const nearlyMW = 0.05
 
 // CanSpare reports whether the units could make up for a share of some injections, which are given by bus, at a rate
-// of under so many $/h for the whole. A share of 0 is any little. No flow may grow that is at its limit or over it, before or after an outage.
+// of under so many $/h for the whole. A share of 0 is any little. No flow may pass its limit, or grow if it is at that or over it, before or after an outage.
 func (d Dispatch) CanSpare(regions []*grid.Region, outages grid.Contingencies, busMW map[int]float64, share, perH float64) bool {
 	n, mw := assemble(regions), d.injections()
 	var units []grid.Gen
@@ -47,14 +47,14 @@ func (d Dispatch) CanSpare(regions []*grid.Region, outages grid.Contingencies, b
 		conditions = append(conditions, c)
 	}
 	limit := func(k loss, flowMW float64, rating span, sharesOf func() []float64) {
-		room := span{math.Inf(-1), math.Inf(1)}
+		room := span{(rating.low - flowMW) / share, (rating.high - flowMW) / share}
 		if flowMW < rating.low+nearlyMW {
 			room.low = 0
 		}
 		if flowMW > rating.high-nearlyMW {
 			room.high = 0
 		}
-		if room.low == 0 || room.high == 0 {
+		if !math.IsInf(room.low, -1) || !math.IsInf(room.high, 1) {
 			shares := sharesOf()
 			keep(k, func(bus int) float64 { return shares[bus] }, room)
 		}
