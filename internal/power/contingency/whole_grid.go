@@ -47,6 +47,17 @@ func refinedMW(under grid.Contingencies, factor, blur float64, lostMW ...float64
 	return mw
 }
 
+// shareTolerance is how far each share of a named contingency's pair may be off. It takes the largest of them.
+// Unless its gains were sharpened, they also have the rounding of the skeleton's solve, which a very short line magnifies.
+// So they get what one branch's factor does.
+func shareTolerance(under grid.Contingencies, factor, blur float64) float64 {
+	tolerance := refinedBy(under, factor, blur)
+	if tolerance > 0 && within(1/sharpShare, blur) {
+		tolerance += blurred(signedFactor, factor, blur)
+	}
+	return tolerance
+}
+
 // sameShares allows each factor to be off by so much.
 func sameShares(stated, due []Share, tolerance float64) bool {
 	return slices.EqualFunc(stated, due, func(s, d Share) bool {

@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | Leave in the watts that should be taken back: 4.7 W in an island, and 20 W on a priced limit. | If a ramp then has under 10 W to spare, the next price is off by a jump: $547,800/h in the test. | An honest take-back can stop short too, at a jump that other agents cannot see. |
 | Choose which of two limits is priced, if they fill within a milliwatt. | Up to $7,000/h for each MW on that limit. | Either price is right for loads a few watts apart. |
-| Misstate the factor of a priced pair. This was found by reading. | 10⁻⁸ of it, times the outage's gain: about $2 at a gain of 100,000 and the usual cap. | `sameFactor` allows that much, which is far more than rounding needs. |
+| Misstate the factor of a priced pair. This was found by reading. | 10⁻⁸ of it, times the outage's gain: about $2 at a gain of 100,000 and the usual cap. | `sameFactor` allows that much, which is far more than rounding needs. So does `shareTolerance`, for [a named contingency's large shares](../network/figures-beside-a-large-factor.md#beside-a-very-short-line) at a gain of up to 1,000. |
 | Pass a change of prices off as a tilt. | $0.000002/MWh, as far as full lines magnify it: $0.0187 in the test. | No region can tell it from other offers' tilt. |
 
 **Found by.** A reading of the journal and SECURITY.md against the promises. SECURITY.md had called them all limits.

@@ -32,6 +32,20 @@ Before, 4 dispatches of the grids were wrong, 6 of those that open a breaker, an
 
 **Test.** `TestALongPriceOfANamedContingencyIsRightToTheCent`, `TestNoRegionTakesALargeShareOfANamedContingencyThatIsOffByMoreThanRounding`.
 
+### Beside a very short line
+
+That allowance had honest regions left out, so that every interval was refused. A differential fuzzer found it in 2 of about 2,250 tuned grids, each with a line of 10⁻⁵ pu. One share of 2,258 was off by 2.0 × 10⁻⁷, and 1.0 × 10⁻⁷ was allowed.
+
+The allowance counted only the equivalents' rounding. Gains of up to 1,000 are not sharpened, so they also have that of the skeleton's solve, which a very short line magnifies.
+Those shares now also get what one branch's factor does: 10⁻⁸ of the largest, times the gain (`shareTolerance`). So do those of a contingency that opens a breaker, whose gain counts as 1.
+We measured about 670 shares in 1,900 tuned grids with lines down to 10⁻⁸ pu. Sharpened ones used at most 8% of the old allowance, and keep it. The others used up to 117%.
+A larger constant would not do: the grid above needs 4.0 × 10⁻¹⁴, and a test demands that 3.7 × 10⁻¹⁴ is refused at a factor of 27,000.
+
+**Cost.** Where the largest share is over 50 and the gain at most 1,000, replicas that all lie can misstate each share by up to 10⁻⁵ of the largest. That moves a price by about that part of what the pair adds to it: $14 of $4.5 million at a factor of 2,258, a gain of 318 and a cap of $2,000.
+They [already could](../market/choices-of-replicas-that-all-lie.md) with one branch's factor. It is far more than rounding needs. The pair's flow is held to the same tolerance as before.
+
+**Test.** `TestALargeShareOfANamedContingencyBesideAVeryShortLineLeavesNoRegionOut`, `TestOnlyALargeShareWhoseGainsWereNotSharpenedMayBeOffAsOneBranchsFactorMay`.
+
 ## What is left
 
 **A named contingency that loses a unit.** Its shares also depend on how every region picks that up, which the whole grid does not work out. That was not tried. `TestALongPriceOfANamedContingencyThatLosesAUnitIsRightToTheCent`
