@@ -37,6 +37,18 @@ func TestAgentsWithSlowDisksAndSteadyFeedsHaveTheirIntervalsSaved(t *testing.T) 
 	play(t, slowAndFed(Agents(0, 1, 2, 3, 4, 5, 6), 3500*time.Millisecond), allSaved, savedWithin(time.Minute))
 }
 
+// Which speeds show it depends on where the opening falls among an agent's syncs.
+func TestNoRegionWithASlowDiskAndASteadyFeedIsLeftOut(t *testing.T) {
+	t.Parallel()
+	needsBids(t)
+	if openbug.Expect(t, `regions \[[\d ]+\] are absent from interval`) {
+		return
+	}
+	for sync := 3600 * time.Millisecond; sync <= 5200*time.Millisecond && !t.Failed(); sync += 100 * time.Millisecond {
+		play(t, slowAndFed(Agents(0, 1, 2, 3, 4, 5, 6), sync), allSaved)
+	}
+}
+
 func TestReplicasWithSlowDisksSaveTheirIntervalsUnderSteadyFeeds(t *testing.T) {
 	t.Parallel()
 	play(t, slowAndFed(AllReplicas, 4*time.Second), allSaved, savedWithin(time.Minute))

@@ -66,3 +66,24 @@ func TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheInputsOfTheOpenBidCostASlowDiskOneSync(t *testing.T) {
+	for sync, wantsNote := range map[time.Duration]bool{0: true, 2 * time.Second: false} {
+		b, book := ready(t), &counted{made: 1}
+		b.cfg.Book = book
+		b.now = b.now.Add(limits.InFlight)
+		for _, e := range b.Step(b.now).Send { // so that a write lacks only its note when the interval opens
+			if offer, is := e.Message.(*vault.Offer); is {
+				b.vault.writer.Receive(e.To.ID, &vault.Receipt{Holds: offer.Tip})
+			}
+		}
+		book.made++
+		b.now = b.p.Pool.Current().Settings.Opening(2)
+		b.vault.syncs.longest, b.vault.syncs.began = sync, time.Time{}
+		b.Receive(b.now, 1, decision(b.run.Save(), 0))
+		b.Step(b.now)
+		if noted := len(b.Step(b.now).Store) > 0; noted != wantsNote || b.vault.written != book.made {
+			t.Errorf("with syncs of %v, %d of %d requests are written, and a note is stored too: %t", sync, b.vault.written, book.made, noted)
+		}
+	}
+}
