@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/web"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -57,15 +58,22 @@ func (region Region) readWithFile(ctx context.Context, interval uint64, saved po
 	default:
 		return read, file, err
 	}
-	return region.Inputs.ReadSaved(interval, part)
+	again, file, err := region.Inputs.ReadSaved(interval, part)
+	if err == nil && !known && read != nil && read.Unrecorded { // the caller's word does not show that there was a bid
+		again.BidLost = again.BidLost && read.BidLost
+	}
+	return again, file, err
 }
 
 func errUnseen(interval uint64) error {
 	return fmt.Errorf("%w: it never saw the outcome of interval %d, and can read no replica's API; try again, or add "+
-		"?commitment= and the region's inputs_commitment from that dispatch", inputs.ErrUnsure, interval)
+		"?commitment= and the region's inputs_commitment from that dispatch, if it covered the region", inputs.ErrUnsure, interval)
 }
 
 func (region Region) savedPart(ctx context.Context, interval uint64) (saved inputs.Saved, known bool) {
+	if region.findPart != nil {
+		return region.findPart(interval)
+	}
 	outcomes, hasLedger := region.Console.(ledger)
 	if !hasLedger {
 		return saved, false
@@ -83,21 +91,42 @@ func (region Region) savedPart(ctx context.Context, interval uint64) (saved inpu
 }
 
 func getInputs(w http.ResponseWriter, r *http.Request, region Region) {
-	replyInTurn(w, r, func() (any, error) {
-		interval, saved, err := region.bidAskedFor(r)
-		if err != nil {
-			return nil, err
-		}
-		return region.read(r.Context(), interval, saved)
-	})
+	replyWithBid(w, r, region, Region.read)
 }
 
 func getExport(w http.ResponseWriter, r *http.Request, region Region) {
-	replyInTurn(w, r, func() (any, error) {
+	replyWithBid(w, r, region, Region.export)
+}
+
+// ledgerTurns are for the reads of one process that wait for the replicas.
+var ledgerTurns = gate.NewTurns(consoleTurns)
+
+// replyWithBid reads once without the replicas. If that needs them, it asks and reads again.
+// So it holds none of the port's few workers while it waits, and holds up no answer that needs no replica.
+func replyWithBid[T any](w http.ResponseWriter, r *http.Request, region Region, read func(Region, context.Context, uint64, pool.Hash) (T, error)) {
+	part, known, wanted, local := inputs.Saved{}, false, uint64(0), region
+	local.findPart = func(interval uint64) (inputs.Saved, bool) {
+		wanted = interval
+		return part, known
+	}
+	work := func() (any, error) {
 		interval, saved, err := region.bidAskedFor(r)
 		if err != nil {
 			return nil, err
 		}
-		return region.export(r.Context(), interval, saved)
-	})
+		return read(local, r.Context(), interval, saved)
+	}
+	answer, err := gate.Work(r.Context(), work)
+	if wanted != 0 {
+		ctx, cancel := context.WithTimeout(gate.WithTurns(r.Context(), ledgerTurns), ledgerPatience)
+		defer cancel()
+		_, _ = gate.Work(ctx, func() (any, error) { // with no turn in time, the part is not known
+			part, known = region.savedPart(ctx, wanted)
+			return nil, nil
+		})
+	}
+	if !known {
+		work = func() (any, error) { return answer, err }
+	}
+	replyInTurn(w, r, work)
 }
