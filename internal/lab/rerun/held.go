@@ -31,7 +31,7 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 }
 
 // asLeft puts a held region's part back on the outside's schedules of its last bid, if its losses are to be
-// worked out. Otherwise any will do, since the solve moves its stand-in to its own.
+// worked out, or a piece of it may not have followed them. Otherwise any will do, since the solve moves its stand-in to its own.
 func (c *Case) asLeft(part dispatch.Part) dispatch.Part {
 	if last := c.lastBid[part.Region]; last != nil {
 		was := last.Parts[slices.IndexFunc(last.Parts, func(p dispatch.Part) bool { return p.Region == part.Region })].Outputs
@@ -42,7 +42,7 @@ func (c *Case) asLeft(part dispatch.Part) dispatch.Part {
 
 // standInOf makes an absent region's stand-in from its last bid and its held outputs, since no ledger keeps the
 // one that it signed. That also had its boundary's angles, which only say whether it may be left unguarded.
-// lastBid is nil unless the region took losses.
+// lastBid may be nil unless the region took losses.
 func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, lastBid *signed.Outcome) (*model.StandIn, error) {
 	if part.Covered == 0 {
 		return roster.UndispatchedStandIn(part.Region), nil
@@ -68,7 +68,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	for _, v := range part.Outputs.Surpluses {
 		f.BusMW[n.Index(v.Bus)] -= v.MW
 	}
-	if lastBid != nil {
+	if lastBid != nil && part.Outputs.LossMW != 0 {
 		takeLosses(f.BusMW, n, data, lastBid.Parts)
 	}
 	f.InjectionsMW = n.Spread(n.Vector(slices.Clone(f.BusMW)), sparse.Vector{})

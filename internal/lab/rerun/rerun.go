@@ -33,7 +33,7 @@ type Case struct {
 	saved    *signed.Outcome
 	startsMW map[int]float64
 	data     []*grid.Region           // by index, before the market's rules; an undispatched region has only its number
-	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that is held with losses
+	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that asLeft puts back
 	heldIn   map[int][]*dispatch.Head // by held region: a dispatch under the terms of its last bid, and one under each roster since
 
 	pool *pool.Pool
@@ -93,14 +93,16 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 // recallLastBid takes what a held region's stand-in needs from the dispatch that last covered it, if it needs anything.
 func (c *Case) recallLastBid(p *pool.Pool, held *dispatch.Part, earlier func(uint64) (*signed.Outcome, error)) error {
 	c.heldIn[held.Region] = []*dispatch.Head{c.saved.Head}
-	if held.Outputs.LossMW == 0 && !hadOtherTerms(p, c.roster, held.Region) {
+	i, _ := c.roster.Index(held.Region)
+	needsLast := held.Outputs.LossMW != 0 || len(held.Curtailed) > 0 && c.data[i].TakesRulings()
+	if !needsLast && !hadOtherTerms(p, c.roster, held.Region) {
 		return nil
 	}
 	last, err := earlier(held.Covered)
 	if err != nil {
 		return err
 	}
-	if held.Outputs.LossMW != 0 {
+	if needsLast {
 		c.lastBid[held.Region] = last
 	}
 	c.heldIn[held.Region], err = c.underEachRoster(last, earlier)

@@ -99,3 +99,24 @@ func TestAScheduleThatOutlastsAllItsHoldersIsRerunExactly(t *testing.T) {
 		t.Errorf("the rerun differs by %+v", s.FromSaved())
 	}
 }
+
+func TestWhatAScheduleLeavesInAHeldIslandIsRerunExactly(t *testing.T) {
+	p := pooltest.NewOn(pooltest.WithAnIslandedGateway(30), grid.Market{})
+	previous, bids := p.Open().Save(), []*document.Bid{{Region: 1, Interval: 1, Data: p.Regions[0]}}
+	p.Regions = pooltest.WithAnIslandedGateway(0)
+	saved := p.Open(1).Save()
+	for _, r := range p.Regions[1:] {
+		bids = append(bids, &document.Bid{Region: r.ID, Interval: 2, Data: r})
+	}
+	c, err := NewCase(p.Pool, saved, previous, bids, func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := saved.Parts[0].Curtailed; !s.FromSaved().Same || len(want) == 0 || !slices.Equal(s.Parts[0].Curtailed, want) {
+		t.Errorf("the rerun differs by %+v, and lists %v for %v", s.FromSaved(), s.Parts[0].Curtailed, want)
+	}
+}

@@ -2,9 +2,9 @@ package dispatch_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -30,33 +30,59 @@ func heldWithAnIsland() *endOfALink {
 	return p
 }
 
-// ruledOn returns the region's stand-in and its outputs, once the two links are ruled to carry so much.
-func (p *endOfALink) ruledOn(t *testing.T, islandMW, mainMW float64) (*model.StandIn, model.Outputs) {
+// ruledOn returns the region's stand-in, once the two links are ruled to carry so much.
+func (p *endOfALink) ruledOn(t *testing.T, islandMW, mainMW float64) *model.StandIn {
 	t.Helper()
 	s, err := dispatch.OpenStandIn(p.Pool.Pool.Current(), 4, p.standIn)
 	pooltest.Expect(t, "opening it", err, "")
 	figures := []grid.Interchange{{Network: grid.LinkFigures + 1, ExportMW: islandMW}, {Network: grid.LinkFigures + 2, ExportMW: mainMW}}
-	s = interior.Rescheduled(s, grid.Ruling{Terms: grid.Terms{Interchange: figures}})
-	return s, p.part.Outputs.Rescheduled(p.standIn, &s.Frozen)
+	return interior.Rescheduled(s, grid.Ruling{Terms: grid.Terms{Interchange: figures}})
 }
 
 func TestAHeldRegionFollowsALinkFromTheOutsideThoughItsIslandCannot(t *testing.T) {
-	if openbug.Expect(t, "the main piece has lost") {
-		return
-	}
 	p := heldWithAnIsland()
-	s, _ := p.ruledOn(t, 0, 0)
+	s := p.ruledOn(t, 0, 0)
 	if lostMW := p.standIn.BusMW[0] - s.BusMW[0]; math.Abs(lostMW-8) > 1e-6 {
 		t.Errorf("both links have tripped, and the main piece has lost %g MW of its 8", lostMW)
 	}
 }
 
 func TestAHeldIslandIsShortOnceItsLinkFromTheOutsideTrips(t *testing.T) {
-	if openbug.Expect(t, "the island is short of") {
-		return
+	if short := heldWithAnIsland().ruledOn(t, 0, 8).Curtailments(nil, nil); !slices.Equal(short, model.Curtailments{{Bus: 12, MW: 10}}) {
+		t.Errorf("its link has tripped, and the island is short of %v of its 10 MW", short)
 	}
-	_, o := heldWithAnIsland().ruledOn(t, 0, 8)
-	if mw := model.TotalMW(o.Shortages); mw != 10 {
-		t.Errorf("its link has tripped, and the island is short of %g MW of its 10", mw)
+}
+
+func TestAHeldIslandIsNotMovedByMoreThanADispatchCanList(t *testing.T) {
+	p := heldWithAnIsland()
+	p.standIn.Trade.Links[0].Ends[1].Shares[0].Share = 10
+	if short := p.ruledOn(t, grid.MaxMW, 8).Curtailments(nil, nil); len(short) > 0 {
+		t.Errorf("it lists %v", short)
+	}
+}
+
+func TestWhatAScheduleLeavesInAHeldIslandIsListedAndPassesItsAudit(t *testing.T) {
+	secure := grid.DefaultMarket()
+	secure.Contingencies.All = true
+	for _, market := range []grid.Market{{}, grid.DefaultMarket(), secure} {
+		p := pooltest.NewOn(pooltest.WithAnIslandedGateway(30), market)
+		last := p.Open().Save()
+		for _, step := range []struct {
+			exportMW float64
+			want     model.Curtailments
+		}{{0, model.Curtailments{{Bus: 111, MW: 3}}}, {40, model.Curtailments{{Bus: 111, MW: -1}}}, {30, nil}} {
+			p.Regions = pooltest.WithAnIslandedGateway(step.exportMW)
+			r, run := p.Pool.Current(), p.Open(1).Finish()
+			final, q := run.Final(), &dispatch.AuditRequest{Region: 1, Show: dispatch.Surroundings(r, 1)}
+			head, reply, near := &final.Draft.Head, run.AuditReply(final, q), dispatch.Neighbourhood{}
+			holding, _ := dispatch.NewHolding(p.Pool, r, last.Head, []int{1})
+			pooltest.Expect(t, "the reply", near.Take(r, head, holding, q, reply), "")
+			pooltest.Expect(t, "the audit", near.CheckHeld(r, head, holding, 1, reply.Held), "")
+			last = run.Save()
+			pooltest.Expect(t, "the sums", last.Head.CheckSums(r, last.Parts), "")
+			if got := last.Parts[0].Curtailed; !slices.Equal(got, step.want) {
+				t.Errorf("on an export of %g MW it lists %v, want %v", step.exportMW, got, step.want)
+			}
+		}
 	}
 }

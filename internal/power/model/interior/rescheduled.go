@@ -1,6 +1,7 @@
 package interior
 
 import (
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -34,10 +35,12 @@ func Rescheduled(s *model.StandIn, ruling grid.Ruling) *model.StandIn {
 	if !ok {
 		return s
 	}
+	cutOff := study.network.takeCutOff(s, busMW)
 	moved := s.Injecting(busMW)
+	moved.CutOffMW = cutOff
 	dense.AddScaled(busMW, 1, s.BusMW)
 	moved.Trade, moved.BusMW, moved.RelaxedMW = trade, busMW, nil
-	if moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(moved) != nil {
+	if !dense.Within(grid.MaxMW, slices.Collect(maps.Values(cutOff))...) || moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(moved) != nil {
 		return s
 	}
 	return moved
@@ -45,19 +48,14 @@ func Rescheduled(s *model.StandIn, ruling grid.Ruling) *model.StandIn {
 
 // movesMW returns what a stand-in's buses inject besides, on another trade. It reports false if one of them could inject nothing.
 func (n *Network) movesMW(s *model.StandIn, trade grid.Trade) ([]float64, bool) {
-	piece, fed := newGraph(s.Wiring).piece, map[int]bool{}
-	for i := range s.Equivalent.Ties {
-		if at, _ := model.OwnEnd(n.Buses, &s.Equivalent.Ties[i]); s.Equivalent.Ties[i].InService && s.Ratings.Supplies.At(i) == model.Fed {
-			fed[piece[at]] = true
-		}
-	}
+	tied, fed := n.reach(s)
 	busMW, was := make([]float64, len(n.Buses)), s.Trade.Loads()
 	for i, l := range trade.Loads() {
 		if l.MW == was[i].MW {
 			continue
 		}
 		at, own := slices.BinarySearch(n.Buses, l.Bus)
-		if !own || grid.IsLead(l.Bus) || s.Idle.Has(at) || !fed[piece[at]] {
+		if !own || grid.IsLead(l.Bus) || s.Idle.Has(at) || tied(at) && !fed(at) {
 			return nil, false
 		}
 		busMW[at] = was[i].MW - l.MW
@@ -68,4 +66,33 @@ func (n *Network) movesMW(s *model.StandIn, trade grid.Trade) ([]float64, bool) 
 		}
 	}
 	return busMW, true
+}
+
+// reach says of each of a stand-in's buses whether its piece has a tie in service, and whether it calls such a tie fed.
+func (n *Network) reach(s *model.StandIn) (tied, fed func(at int) bool) {
+	piece, isFed := newGraph(s.Wiring).piece, map[int]bool{}
+	for i := range s.Equivalent.Ties {
+		if at, _ := model.OwnEnd(n.Buses, &s.Equivalent.Ties[i]); s.Equivalent.Ties[i].InService {
+			isFed[piece[at]] = isFed[piece[at]] || s.Ratings.Supplies.At(i) == model.Fed
+		}
+	}
+	tied = func(at int) bool {
+		_, has := isFed[piece[at]]
+		return has
+	}
+	return tied, func(at int) bool { return isFed[piece[at]] }
+}
+
+// takeCutOff clears the moves that no tie could carry, and returns the stand-in's CutOffMW with those.
+func (n *Network) takeCutOff(s *model.StandIn, movesMW []float64) map[int]float64 {
+	tied, _ := n.reach(s)
+	byBus := map[int]float64{}
+	maps.Copy(byBus, s.CutOffMW)
+	for at, mw := range movesMW {
+		if mw != 0 && !tied(at) {
+			byBus[n.Buses[at]] -= mw
+			movesMW[at] = 0
+		}
+	}
+	return byBus
 }
