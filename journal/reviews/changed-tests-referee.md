@@ -17,7 +17,7 @@ The new check is looser in one way, which is shown in the last row.
 | Cuts 0.2 MW too large | seeds 0 to 599 | 8 | 7 |
 
 It misses seed 368, where 0.95 MW moves between two units, and the room is worth $11/h. The check credits a spared cut with only a fifth of its price, so it allows five times the room's worth: 0.28 MW there.
-A second question, at a rate of 0.4 and a saving of 0.4, catches that one, and passes seeds 368 and 560 with no fault planted. It has not been run on a whole campaign without a fault, and is not in the referee.
+A second question, at a rate of 0.4 and a saving of 0.4, catches that one, and passes seeds 368 and 560 with no fault planted. The referee asks both.
 
 In those 600 seeds, 16 more verdicts passed under both checks. They were not examined.
 

@@ -26,9 +26,11 @@ func (f *facts) checkCutsNeeded(roster *pool.Roster, regions []*grid.Region, p *
 	}
 	r := regions[slices.IndexFunc(regions, func(r *grid.Region) bool { return r.ID == p.Region })]
 	perH := f.leastCostOfCuts(roster, r, p)
-	part := min(worthOfRoom(d)/((1-share)*perH), 1) // to spare so much at that rate would save more than the room is worth
-	if d.CanSpare(regions, roster.Settings.Market.Contingencies, cutMW, part, share*perH) {
-		return fmt.Errorf("region %d is cut by %v, though less would do", p.Region, p.Curtailed)
+	for _, rate := range []struct{ cost, saving float64 }{{share, 1 - share}, {share / 2, share / 2}} {
+		part := min(worthOfRoom(d)/(rate.saving*perH), 1) // to spare so much at that rate would save more than the room is worth
+		if d.CanSpare(regions, roster.Settings.Market.Contingencies, cutMW, part, rate.cost*perH) {
+			return fmt.Errorf("region %d is cut by %v, though less would do", p.Region, p.Curtailed)
+		}
 	}
 	return nil
 }
