@@ -35,3 +35,7 @@ and the coordinator's `absurd_test.go`, `near_resonance_test.go` and `sabotage_t
 ## Names
 
 All 3,705 tests, fuzz targets, examples and benchmarks of 34f9fe48 are in the same folders at 9f1e8d6c, which has 3,810.
+
+## A held island: fde95362
+
+`TestAHeldIslandIsShortOnceItsLinkFromTheOutsideTrips` looked for 10 MW among the region's shortages. It now demands just those 10 MW, at their bus, among its curtailments, which a dispatch publishes as held shortages. By reading, that is as strict.
