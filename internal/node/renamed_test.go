@@ -175,13 +175,18 @@ func TestAnEnrolmentRenamesAUnitWhoseNameWasEdited(t *testing.T) {
 func withRenameEnrolled(t *testing.T) (p *editedPool, first string, rename *folder.Enrolment) {
 	p, amend := withUnitEnrolled(t, 0)
 	amend(3)
-	party, path := p.party(p.self), filepath.Join(t.TempDir(), "renamed.json")
+	first, rename = p.enrolWaitingFileWithName("Biomass")
+	return p, first, rename
+}
+
+func (p *editedPool) enrolWaitingFileWithName(name string) (first string, rename *folder.Enrolment) {
+	party, path := p.party(p.self), filepath.Join(p.TempDir(), "renamed.json")
 	p.until("the folder has the amendment", func() bool { return must(party.LoadPool()).Newest().Version == 2 })
 	wider := must(party.RegionVersions())[0].Region
 	first = wider.Names.Gens.Of(wider.Gens[0].ID)
-	nameUnit("Biomass")(wider)
+	nameUnit(name)(wider)
 	check(folder.WriteRegion(path, wider))
-	return p, first, must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+	return first, must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
 }
 
 func TestARenameDoesNotComeWithAnEarlierChangeOfEquipment(t *testing.T) {
@@ -247,4 +252,16 @@ func TestAStandbyTakesNoScheduledRenameForAnEdit(t *testing.T) {
 	p.expectBid(0)
 	p.expectBid(0)
 	p.expectName("Biomass")
+}
+
+func TestAnEditedNameLastsWhileItsEnrolmentAwaitsAnAmendment(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(3)
+	p.restartAfter(func() { p.edit(nameUnit("Biomass")) })
+	p.awaitSetup()
+	p.enrolWaitingFileWithName("Biomass")
+	for range 3 {
+		p.expectBid(0)
+		p.expectName("Biomass")
+	}
 }

@@ -105,7 +105,12 @@ func (d *Disclosure) hasOutside() bool { return len(d.Outside)+len(d.OutsideLink
 // A disclosedOutside is what a ruling needs of a disclosure.
 type disclosedOutside struct{ *Disclosure }
 
-func (d disclosedOutside) Code(c *wire.Coder) { codeTrade(c, &d.Outside, &d.OutsideLinks) }
+func (d disclosedOutside) Code(c *wire.Coder) {
+	codeTrade(c, &d.Outside, &d.OutsideLinks)
+	if d.hasOutside() {
+		wire.Uint(c, &d.Interval)
+	}
+}
 
 func codeTrade(c *wire.Coder, networks *[]grid.Outside, links *[]grid.OutsideLink) {
 	wire.Each(c, networks, grid.MaxInterchange, func(c *wire.Coder, o *grid.Outside) {
