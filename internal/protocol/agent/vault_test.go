@@ -67,8 +67,9 @@ func TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes(t *testing.T) {
 	}
 }
 
-func TestTheInputsOfTheOpenBidCostASlowDiskOneSync(t *testing.T) {
-	for sync, wantsNote := range map[time.Duration]bool{0: true, 2 * time.Second: false} {
+// Without its note a write is on this disk alone, and a standby would lose the bid.
+func TestTheInputsOfTheOpenBidGetTheirNoteOnASlowDiskToo(t *testing.T) {
+	for _, sync := range []time.Duration{0, 2 * time.Second} {
 		b, book := ready(t), &counted{made: 1}
 		b.cfg.Book = book
 		b.now = b.now.Add(limits.InFlight)
@@ -82,7 +83,7 @@ func TestTheInputsOfTheOpenBidCostASlowDiskOneSync(t *testing.T) {
 		b.vault.syncs.longest, b.vault.syncs.began = sync, time.Time{}
 		b.Receive(b.now, 1, decision(b.run.Save(), 0))
 		b.Step(b.now)
-		if noted := len(b.Step(b.now).Store) > 0; noted != wantsNote || b.vault.written != book.made {
+		if noted := len(b.Step(b.now).Store) > 0; !noted || b.vault.written != book.made {
 			t.Errorf("with syncs of %v, %d of %d requests are written, and a note is stored too: %t", sync, b.vault.written, book.made, noted)
 		}
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** Both enrolled files fit the first roster, and the agent takes the newest. It undid only the names of earlier enrolments.
 
-**Fix.** In a file that is not yet in place, the names of later enrolments give way too, and so do those of the one that awaits its amendment. `region.json` keeps them, since its operator may have edited it.
+**Fix.** In a file that is not yet in place, the names of later enrolments give way too, and so do those of the one that awaits its amendment. `region.json` keeps them, since its operator may have edited it. A test of that fix found that such an edited name then ended with the change of equipment, if it had been enrolled for later. It is now kept in the waiting file too.
 
-**Test.** `TestARenameDoesNotComeWithAnEarlierChangeOfEquipment` and `TestARenameAwaitsItsAmendment`.
+**Test.** `TestARenameDoesNotComeWithAnEarlierChangeOfEquipment`, `TestARenameAwaitsItsAmendment` and `TestAnEditedNameLastsWhileItsEnrolmentAwaitsAnAmendment`.
 
 **Cost.** None.

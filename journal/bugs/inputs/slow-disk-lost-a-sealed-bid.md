@@ -6,11 +6,11 @@
 
 **Cause.** [A slow disk was kept for the rounds](../consensus/feeds-stopped-a-pool-with-slow-disks.md), so no change was written until the outcome, not even those in the bid.
 
-**Fix.** Such an agent writes once, just after its opening report. Later changes still wait, and so does the note: a later run finds the entries on its disk without one.
+**Fix.** Such an agent writes once, just after its opening report. Later changes still wait.
 
-**Test.** `TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes` and `TestTheInputsOfTheOpenBidCostASlowDiskOneSync`.
+**Test.** `TestASlowDiskTakesTheInputsOfTheOpenBidButNoLaterOnes` and `TestTheInputsOfTheOpenBidGetTheirNoteOnASlowDiskToo`.
 
-**Cost.** One sync in each interval on such a disk, for which the first round's answer waits. The fix first stored an earlier write's note too. With the answer's own sync, the agent was then deaf for three, which can outlast the patience.
+**Cost.** The write and a note in each interval on such a disk, for which the first round's answer waits. With the answer's own sync, the agent is deaf for three, which can outlast the patience.
 A test of the fixes found that on real processes, with 13 agents, a deadline of 60 s and a load every 3 s. These are intervals 2 and 3:
 
 | agents' syncs | without the write | with the write and a note | with the write alone |
@@ -21,14 +21,11 @@ A test of the fixes found that on real processes, with 13 agents, a deadline of 
 
 The last column was run later, on other cores. At 6.5 s the results were erratic: with the note, an interval was once not saved.
 
+[The write alone](slow-disk-write-without-a-note.patch) was built and undone. With syncs of 0.6 s, a standby that took over after the seal then lost the bid in 2 of 2 runs, and with the note in 0 of 2. A lost bid is the worse harm.
+
 Writing only if a change is in the open bid was not built. A steady feed's last changes before the opening are in the bid, so it would not have helped here.
 
 **Still open.** Honest regions are left out with or without this write. We simulated seven agents with such feeds, at 35 speeds of sync from 3 to 7 s.
 A region was left out, or an interval late, at 18 speeds without the write, at 11 with the write and a note, and at 13 with the write alone. The quickest of those was 3.6 s. Only at 7 s was an interval late, and only with the write.
 Where both of the last two passed, dropping the note made interval 3 quicker at 14 speeds and slower at 2.
 The likely cause, which was not traced, is that an interval opens while the agent is in the syncs of an earlier write. `TestNoRegionWithASlowDiskAndASteadyFeedIsLeftOut` is expected to fail.
-
-## Still open
-
-A test of this fix ran 13 agents on real processes, with intervals of 60 s and a load every 3 s. With syncs of 3.5 to 6.5 s, 4 of 11 runs had a region absent or an interval not saved, and 0 of 10 without the fix. None failed below 4.5 s.
-By reading, the write is two syncs, so with its answer's own the agent is deaf for three. The fix stays, since a lost bid is the worse harm. To write only where three syncs fit in the patience has not been tried.

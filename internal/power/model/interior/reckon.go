@@ -94,9 +94,10 @@ func (n *Network) reckon(x *Losses, s *model.StandIn, o model.Outputs, b *model.
 		o.LoadPaymentPerH += perH
 		r.SizePerH, r.MarginalPerH = r.SizePerH+math.Abs(perH), r.MarginalPerH+math.Abs(r.Prices[at])
 	}
+	cutOffMW := n.cutOffMW(s)
 	for at, shiftMW := range n.Withdrawals(new(grid.Region)) {
 		o.AddPrice(n.Buses[at], r.Prices[at])
-		serve(at, shiftMW-s.BusMW[at]+s.CutOffMW[n.Buses[at]]) // that is credited as a curtailment
+		serve(at, shiftMW-s.BusMW[at]+cutOffMW[at]) // that is credited as a curtailment
 		r.SizePerH += math.Abs(float64(r.Prices[at] * shiftMW))
 	}
 	for at, mw := range s.LossesMW {

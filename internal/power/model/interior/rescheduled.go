@@ -1,7 +1,6 @@
 package interior
 
 import (
-	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -40,7 +39,7 @@ func Rescheduled(s *model.StandIn, ruling grid.Ruling) *model.StandIn {
 	moved.CutOffMW = cutOff
 	dense.AddScaled(busMW, 1, s.BusMW)
 	moved.Trade, moved.BusMW, moved.RelaxedMW = trade, busMW, nil
-	if !dense.Within(grid.MaxMW, slices.Collect(maps.Values(cutOff))...) || moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(moved) != nil {
+	if !dense.Within(grid.MaxMW, cutOff...) || moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(moved) != nil {
 		return s
 	}
 	return moved
@@ -84,15 +83,21 @@ func (n *Network) reach(s *model.StandIn) (tied, fed func(at int) bool) {
 }
 
 // takeCutOff clears the moves that no tie could carry, and returns the stand-in's CutOffMW with those.
-func (n *Network) takeCutOff(s *model.StandIn, movesMW []float64) map[int]float64 {
+func (n *Network) takeCutOff(s *model.StandIn, movesMW []float64) []float64 {
 	tied, _ := n.reach(s)
-	byBus := map[int]float64{}
-	maps.Copy(byBus, s.CutOffMW)
+	byBus := n.cutOffMW(s)
 	for at, mw := range movesMW {
 		if mw != 0 && !tied(at) {
-			byBus[n.Buses[at]] -= mw
+			byBus[at] -= mw
 			movesMW[at] = 0
 		}
 	}
 	return byBus
+}
+
+// cutOffMW is a copy of a stand-in's, with a figure for every bus.
+func (n *Network) cutOffMW(s *model.StandIn) []float64 {
+	mw := make([]float64, len(n.Buses))
+	copy(mw, s.CutOffMW)
+	return mw
 }
