@@ -85,3 +85,8 @@ For `go test ./...`, `coordinator` now plays only bids (about half of its 184 s)
 ## Measured
 
 We had predicted 20 minutes. `68d00bf6` took 21.5, of which the drills had 402 s. `go test ./...` took 13.3 minutes on two cores of a busy machine, from an empty cache. Both limits are missed.
+
+## The step `clock` runs alone
+
+Beside the other timed steps, the load on 32 cores was about 100. One run failed there because a drill's starved proxy had a leader deposed. In two more, with other work on the machine, two tests of `lab/drill` missed deadlines of 4 s.
+So `clock` now has the machine to itself. No test's limits changed, and the whole run takes some minutes longer.
