@@ -70,6 +70,7 @@ type claim struct {
 	Version  int         `json:"version,omitempty"` // of the roster that an early or renamed one was given for
 	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed
 	Or       [2]int      `json:"or,omitzero"`       // the other numbers that a doubted one may be meant for, or its own
+	Through  int         `json:"through,omitempty"` // if its branch has successors, the last; Or has the first
 }
 
 func (c claim) lapsingAt(st *stage) claim { return claim{Standing: lapsed, For: c.For, Since: st.from} }
@@ -108,7 +109,8 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 		if lists[t.List].name == "flows" {
 			return c.lapsingAt(st)
 		}
-		return claim{Standing: doubted, Or: [2]int{st.successorsOf(of, c.For[0])[0]}}
+		ids := st.successorsOf(of, c.For[0])
+		return claim{Standing: doubted, For: c.For, Or: [2]int{ids[0]}, Through: ids[len(ids)-1]}
 	case fate == gone:
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out

@@ -15,8 +15,10 @@ type doubt struct {
 	key      string // of its claims
 	interval uint64
 	topic
-	other  topic // that it may be meant for, or the same
-	isGone bool  // nothing can be given under its own number
+	other   topic // that it may be meant for, or the same
+	isGone  bool  // nothing can be given under its own number
+	held    claim
+	further string // names any others that it may be meant for
 }
 
 func (d doubt) String() string {
@@ -34,7 +36,7 @@ func (d doubt) String() string {
 		again += ", and for " + d.other.String()
 	}
 	return fmt.Sprintf("%s are for %v, and nothing shows whether they were given before or after a change of meaning; "+
-		"%s, or give those figures anew for %s", what, d.topic, cure, again)
+		"%s, or give those figures anew for %s", what, d.topic, cure, again+d.further)
 }
 
 func isDoubted(s span) bool { return s.Standing == doubted }
@@ -60,7 +62,7 @@ func (c *contents) doubts(by uint64) []doubt {
 			case held.Standing != doubted:
 				settled[f] = max(settled[f], rank(key, interval))
 			case interval >= last[f].interval:
-				last[f] = doubt{key, interval, t, topic{t.List, held.Or}, lists[t.List].noun == "branch" && !c.course.at(by).hasAll(t)}
+				last[f] = doubt{key, interval, t, topic{t.List, held.Or}, lists[t.List].noun == "branch" && !c.course.at(by).hasAll(t), held, ""}
 			}
 		}
 	}
@@ -82,7 +84,11 @@ func (c *contents) doubts(by uint64) []doubt {
 		isOpen := func(t topic) bool {
 			return settled[figure{t, f.side}] <= rank(d.key, d.interval) && c.course.at(by).hasAll(t)
 		}
-		if isOpen(d.topic) || isOpen(d.other) {
+		further := c.course.at(by).laterSuccessors(d.List, d.held)
+		if isOpen(d.topic) || isOpen(d.other) || slices.ContainsFunc(further, isOpen) {
+			for _, t := range further {
+				d.further += ", and for " + t.String()
+			}
 			open = append(open, d)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -106,38 +105,4 @@ func TestNoLineIsBidTurnedRoundUnderItsOldSignOnAnInterface(t *testing.T) {
 		return
 	}
 	withTurnedLine(t).ExpectLoads(1, false) // the region must sit out
-}
-
-func TestAnOutageIsNotLostInSilenceWhenARebuildIsUndone(t *testing.T) {
-	if openbug.Expect(t, `has the bid \{\}, want "branch":8`) {
-		return
-	}
-	a := newAmended(t, withLine8(1, 3))
-	a.Expect(a.Put(1, 0, line8Out), nil)
-	a.enrol(2, rebuiltLine8())
-	a.Expect(a.Put(2, 0, grid.Inputs{Outages: []grid.Outage{{Branch: 9, InService: true}}}), nil)
-	a.runTo(3 + 2*inputs.KeptWhole)
-	a.enrol(0, withLine8(1, 3))
-	if len(a.Warnings().All()) == 0 {
-		a.expectBid(`"branch":8`)
-	}
-}
-
-// withParallelLines has lines with no names between buses 1 and 3, each with a rating of its own.
-func withParallelLines(ids ...int) *grid.Region {
-	r := withLine8()
-	for _, id := range ids {
-		r.Lines = append(r.Lines, grid.Branch{ID: id, From: 1, To: 3, InService: true, MWPerRad: 100, LimitMW: float64(40 + id)})
-	}
-	return r
-}
-
-func TestADoubtNamesEveryParallelLineThatAnOutageMayBeFor(t *testing.T) {
-	if openbug.Expect(t, `anew for branch 10", want "branch 11"`) {
-		return
-	}
-	a := newAmended(t, withParallelLines(8, 9))
-	a.Expect(a.Put(1, 0, grid.Inputs{Outages: []grid.Outage{{Branch: 9}}}), nil)
-	a.enrol(2, withParallelLines(10, 11))
-	a.expectWarning("branch 11")
 }

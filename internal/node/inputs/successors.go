@@ -70,6 +70,35 @@ func (c *contents) clearIdleDoubts(along *course, file *grid.Region) {
 	}
 }
 
+// retireAnswered has the requests up to an interval go with their branch, which may come back, if its successors
+// no longer wait for an answer about them.
+func (c *contents) retireAnswered(open []doubt, by uint64) {
+	if !slices.ContainsFunc(c.spans(givenClaimsKey), func(s span) bool { return s.Through != 0 }) {
+		return
+	}
+	c.reclaim(givenClaimsKey, func(e entry, held claim) claim {
+		isOpen := func(d doubt) bool { return d.topic == e.topic && d.interval == e.interval }
+		if held.Through == 0 || e.interval > by || c.course.at(by).hasAll(e.topic) || slices.ContainsFunc(open, isOpen) {
+			return held
+		}
+		return claim{Standing: away, For: held.For}
+	})
+}
+
+// laterSuccessors lists, in order, the branches but the first that a doubted input may be for, as a stage has them.
+func (st *stage) laterSuccessors(list int, held claim) (all []topic) {
+	if held.Through <= held.Or[0] {
+		return nil
+	}
+	for id, m := range st.numbering["branch"] {
+		if held.Or[0] < id && id <= held.Through && m != nil && slices.Equal(m.At, held.For[0].At) {
+			all = append(all, topic{list, [2]int{id}})
+		}
+	}
+	slices.SortFunc(all, topic.compare)
+	return all
+}
+
 // lastIdle is 0 if some outages or ratings, in order, would change a branch in its first interval. It is that interval
 // if they would only later, and the last of all if they never would.
 func lastIdle(inputs []entry, filed grid.Branch, first uint64) uint64 {

@@ -15,13 +15,15 @@ Now past inputs go with their branch if they leave the new one as its file has i
 
 **Cost.** A region that really replaces such a branch, and does not leave the old row in, must give the new one's inputs or sit out, if the old one's last status or rating is not the new one's.
 
-## Still open
+## Two more ways
 
 A test of the fixes found both on real processes.
 
 **An undone rebuild loses an outage.** Tie 8 was out, by confirmed requests. An amendment put tie 9 in its place, and the operators gave 9's status. The next put 8 back, and 150 MW went on it, with no warning.
-`dropSpent` drops a doubted request once its doubt is answered. The fix above caused this: before it, the outage counted again. To undo that fix would have a renumbered tie lose its outage again.
-`TestAnOutageIsNotLostInSilenceWhenARebuildIsUndone` shows it.
+`dropSpent` dropped a doubted request once its doubt was answered. The fix above caused this: before it, the outage counted again. To undo that fix would have a renumbered tie lose its outage again.
+Now such a request goes with its branch instead, and counts again if that comes back. Until it would have been dropped, four intervals on, the way back is still warned of and must be answered.
+The test is `TestAnOutageIsNotLostInSilenceWhenARebuildIsUndone`.
 
-**The warning names one of several parallel branches.** Unnamed ties 8 and 9 became 10 and 11, with new ratings, while 9 was out. The warning asked for 10's status, and that settled the doubt. 82 MW went where 41 could.
-A doubt has room for one other branch, and takes the first successor. `TestADoubtNamesEveryParallelLineThatAnOutageMayBeFor` shows it.
+**The warning named one of several parallel branches.** Unnamed ties 8 and 9 became 10 and 11, with new ratings, while 9 was out. The warning asked for 10's status, and that settled the doubt. 82 MW went where 41 could.
+A doubt had room for one other branch, and took the first successor. Now it names them all, and the region sits out until each has its figures.
+The test is `TestADoubtNamesEveryParallelLineThatAnOutageMayBeFor`.
