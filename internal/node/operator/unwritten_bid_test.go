@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -107,5 +108,27 @@ func TestAnUnwrittenBidIsNotCalledLostUntilItHasBeenSought(t *testing.T) {
 		if err != nil || read.Opening != nil || read.BidLost != wantLost {
 			t.Error(part.Covered, read, err)
 		}
+	}
+}
+
+func TestASavedBidOpensThoughItHadAChangeThatWasNeverConfirmed(t *testing.T) {
+	if openbug.Expect(t, "its bid was lost") {
+		return
+	}
+	f := newFixture(t)
+	f.Prepare = func(s *inputs.Store) { s.NoteFormat(pool.NewestFormat) }
+	f.Restart()
+	f.Dispatch(1)
+	f.Flush()
+	f.Expect(f.Put(2, 0, inputstest.Load(1, 11)), nil)
+	f.Seal(2)
+	part := dispatch.Part{Covered: 2, Commitment: f.Commitment(2)}
+	f.LoseUnwritten()
+	f.Restore(nil)
+	f.Passed(3, 0)
+	f.Restart()
+	f.Flush()
+	if _, err := (Region{Inputs: f.Store, Console: onePart{part: part}}).export(f.Context(), 2, pool.Hash{}); err != nil {
+		t.Error(err)
 	}
 }

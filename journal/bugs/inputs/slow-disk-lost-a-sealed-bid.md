@@ -29,3 +29,8 @@ Writing only if a change is in the open bid was not built. A steady feed's last 
 A region was left out, or an interval late, at 18 speeds without the write, at 11 with the write and a note, and at 13 with the write alone. The quickest of those was 3.6 s. Only at 7 s was an interval late, and only with the write.
 Where both of the last two passed, dropping the note made interval 3 quicker at 14 speeds and slower at 2.
 The likely cause, which was not traced, is that an interval opens while the agent is in the syncs of an earlier write. `TestNoRegionWithASlowDiskAndASteadyFeedIsLeftOut` is expected to fail.
+
+## A takeover after the seal
+
+This is open too. The seal does not wait for the replicas to confirm the bid's changes, so the write races with the loss of the machine. With syncs of 0.6 s, on busy cores, a standby still lacked the bid in 1 of 3 runs.
+The cures are to seal only once the write is confirmed, or to bid only confirmed changes. Neither was built. The first makes a dispatch wait for the vault. `TestASavedBidOpensThoughItHadAChangeThatWasNeverConfirmed` is expected to fail.
