@@ -90,3 +90,5 @@ We had predicted 20 minutes. `68d00bf6` took 21.5, of which the drills had 402 s
 
 Beside the other timed steps, the load on 32 cores was about 100. One run failed there because a drill's starved proxy had a leader deposed. In two more, with other work on the machine, two tests of `lab/drill` missed deadlines of 4 s.
 So `clock` now has the machine to itself. No test's limits changed, and the whole run takes some minutes longer.
+
+So does `drills`. With `promises` and `upgrade` in the same stage, an interval of `goc10000-400-150rounds` under ADMM was once refused, after 55 s.
