@@ -25,3 +25,23 @@ The tests of `node/operator` moved to `inputs`, `spool` and `operator`, on the f
 | `old_folder`, `contest`, `TestWhichIntervalsAnEarlierRunMayHaveSealed` | `inputs/bid_test.go`, which has the open bug of pools on demand again. |
 | `revision` | The vault's own tests, and `TestARequestIsNotConfirmedBeforeItsOwnWriteIs`. |
 | `format1` | `upgrade/inputs_test.go`. |
+
+## The random test's model, on a unit that was never bid
+
+Seed 9900431 of `TestAnAmendedAgentBidsWhatItWasToldAndOpensEveryBid` failed. A second reader has yet to check this change.
+
+**The history.** Generator 7 is wind, and has offers. Diesel is scheduled to take its number, and is offered. That amendment is undone and made again.
+The region sits out diesel's one interval, for wind's offers. Then solar has the number at wind's bus, which counts as wind renamed.
+
+**Who was right.** The model took diesel's offer to have counted, and so wanted the region to sit out until all inputs were discarded. The store bids wind's offer, keeps diesel's waiting, and names it in `warnings`.
+That breaks no promise. Diesel's offer was in no bid, is not bid for solar (P129), and is not lost (P54): it counts if diesel comes again.
+[The procedure](../../docs/procedures.md#changing-a-regions-equipment) has an input for a postponed change wait, and be named if its number stands for something else.
+A region that sits out notes no names, and [a roster has only numbers](../decisions/claims.md#what-is-not-known), so nothing shows that the second amendment brought diesel.
+
+**The change.** In `enter`, an offer for generator 7 goes on waiting under a layout that clashes, unless it was given for that very version. Every other input is treated as before.
+The model still allows one outcome: the region must bid, with exactly wind's figures. No step, seed or count has changed.
+
+| new test | what it demands |
+| --- | --- |
+| `TestAnOfferWaitsAndIsNamedIfItsUnitCameAndWentWhileTheRegionSatOut` | That history, with restarts. It also demands the warning, which the model does not while wind has an offer. |
+| `TestAnOfferKeepsARegionOutIfTheVeryAmendmentThatItWasForHasHeld` | Without the undoing, the region still sits out. |

@@ -3,6 +3,7 @@ package inputs_test
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
@@ -86,6 +87,45 @@ func TestAPastOfferThatNeverCountedKeepsNoRegionOut(t *testing.T) {
 	a.runTo(6)
 	a.expectBid(`!"gen":6`, `"pmax":250`)
 	a.expectWarning("the offers of interval 2 for generator 6")
+}
+
+// afterAUnitThatWasNeverBid has sat out interval 3, in which diesel had wind's number. Solar now has that, at wind's bus.
+func afterAUnitThatWasNeverBid(t *testing.T, scheduledTwice bool) *amended {
+	wind, diesel := changed(namedUnit(7, 1, "wind")), changed(namedUnit(7, 2, "diesel"))
+	a := newAmended(t, wind)
+	a.Expect(a.Put(1, 0, limitOf(7, 5)), nil)
+	a.enrol(3, diesel)
+	a.Expect(a.Put(3, 0, limitOf(7, 17)), nil)
+	if scheduledTwice {
+		a.enrol(0, wind)
+		a.enrol(3, diesel)
+	}
+	a.enrol(4, changed(namedUnit(7, 1, "solar")))
+	a.expectWarning("would sit out interval 3")
+	a.runTo(3)
+	a.ExpectLoads(3, false)
+	a.Passed(3, 2)
+	a.open++
+	a.follow()
+	return a
+}
+
+func TestAnOfferWaitsAndIsNamedIfItsUnitCameAndWentWhileTheRegionSatOut(t *testing.T) {
+	a := afterAUnitThatWasNeverBid(t, true)
+	for range 2 + inputs.KeptWhole {
+		a.expectWarning("the offers of interval 3 for generator 7 are for a change that was undone")
+		a.expectBid(`"pmax":5`, `!"pmax":17`)
+		a.Restart()
+	}
+	a.enrol(0, TwoBuses())
+	a.enrol(0, changed(namedUnit(7, 2, "diesel")))
+	a.expectBid(`"pmax":17`)
+}
+
+func TestAnOfferKeepsARegionOutIfTheVeryAmendmentThatItWasForHasHeld(t *testing.T) {
+	a := afterAUnitThatWasNeverBid(t, false)
+	a.ExpectLoads(4, false)
+	a.ExpectProblem("offers of interval 3 for generator 7, but that number no longer stands for the same thing")
 }
 
 func TestAUnitThatWasNotThereHasNotBeenRenamed(t *testing.T) {

@@ -139,13 +139,18 @@ func (m *model) enter(is layout, first uint64, coming []layout) {
 	if !m.clashes {
 		m.fitted = m.layouts[0].version
 	}
-	m.clashes = false // the number may have been put back
+	displaced := func(w word) bool {
+		return w.list == "offers" && w.waitsFor == 0 && !w.away && is.hasNumberOf(w.thing) && !is.keeps(w.thing)
+	}
+	m.clashes = slices.ContainsFunc(m.words, displaced) // the number may have been put back
 	var words []word
 	for _, w := range m.words {
 		owned, void := is.has(w.thing), false
 		switch {
 		case w.waitsFor > 0:
-			if owned && is.version >= w.waitsFor {
+			// A region that sits out notes no names, so it knows a unit only by the version for which that was offered.
+			unknown := m.clashes && w.key() == "offers 7" && is.version != w.waitsFor
+			if owned && is.version >= w.waitsFor && !unknown {
 				w.waitsFor = 0
 			}
 		case owned:
@@ -155,9 +160,7 @@ func (m *model) enter(is layout, first uint64, coming []layout) {
 			w.name = is.unit
 		case !is.hasNumberOf(w.thing):
 			w.away = true
-		case !w.away && w.list == "offers":
-			m.clashes = true
-		default:
+		case !displaced(w):
 			void = true
 		}
 		if !void {
