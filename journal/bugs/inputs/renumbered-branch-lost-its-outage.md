@@ -15,6 +15,9 @@ Now past inputs go with their branch if they leave the new one as its file has i
 
 **Cost.** A region that really replaces such a branch, and does not leave the old row in, must give the new one's inputs or sit out, if the old one's last status or rating is not the new one's.
 
+**What is left.** Both ends of a tie do so, and if neither answers its warning, a pool of four has the interval refused. `TestARebuiltTieCostsNoPoolItsQuorum` is expected to fail.
+It passes if the new tie has the rating that was last given.
+
 ## Two more ways
 
 A test of the fixes found both on real processes.
