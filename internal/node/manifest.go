@@ -78,8 +78,12 @@ func entriesInForce(dir disk.FS, p *pool.Pool, state map[string][]byte) volumes.
 	needed, files := volumes.Contents{}, volumes.Open(dir)
 	for _, agent := range p.Current().Agents {
 		region := agent.Party.ID
+		head := vault.StoredHead(p, region, state)
+		if head == vault.StoredHead(p, region, nil) && vault.ReadEntry(files, region, head) == nil {
+			continue // only the roster names it, as the vault's new start, so this party may never have had it
+		}
 		var from vault.Stamp
-		for ref := vault.StoredHead(p, region, state); !ref.IsZero() && !ref.Before(from); {
+		for ref := head; !ref.IsZero() && !ref.Before(from); {
 			needed.Add(vault.Place{Region: region, Stamp: ref.Stamp})
 			e := vault.ReadEntry(files, region, ref)
 			if e == nil {

@@ -5,6 +5,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 // restartVault has the region's vault go on from an entry, and waits until that has the agent's setup.
@@ -54,4 +55,35 @@ func TestACopyIsStillOldAfterAClockWasAheadAndTheVaultBeganAnew(t *testing.T) {
 	if mw := p.firstLoadMW(); mw != editedMW {
 		t.Errorf("the load is %g MW, and was edited to %g", mw, editedMW)
 	}
+}
+
+func TestARegionThatStartsItsVaultAnewSpoilsNoOtherAgentsBackup(t *testing.T) {
+	p := newEditedPool(t)
+	p.startAll()
+	p.expectBid(0)
+	trusted := p.awaitSetup().status.Load().Vault.Head
+	p.restartVault(pool.VaultStart{Run: trusted.Run, Seq: trusted.Seq, Digest: trusted.Digest})
+	p.expectBackupAfterNewStart(pool.Agent(1))
+}
+
+func (p *editedPool) expectBackupAfterNewStart(of pool.Party) {
+	other, backup := p.party(of), p.TempDir()
+	p.until("the other party had the amendment", func() bool {
+		return !vault.StoredHead(must(other.LoadPool()), p.self.ID, nil).IsZero()
+	})
+	p.stopAll()
+	if _, err := Backup(other, backup); err != nil || !passesItsTest(p.T, other, backup) {
+		p.Errorf("its backup fails, or fails its test: %v", err)
+	}
+}
+
+func TestAStartFromAnEntryThatNeverWasSpoilsNoReplicasBackup(t *testing.T) {
+	p := newEditedPool(t)
+	p.startAll()
+	p.expectBid(0)
+	trusted := p.awaitSetup().status.Load().Vault.Head
+	p.stop(p.self)
+	options := admin.RotateOptions{Details: admin.Details{VaultFrom: &pool.VaultStart{Run: trusted.Run, Seq: trusted.Seq + 1000, Digest: trusted.Digest}}}
+	p.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(p.party(p.self).Dir, options)), 0)
+	p.expectBackupAfterNewStart(pool.Replica(1))
 }
