@@ -105,13 +105,7 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 	case fate == renumbered:
 		c.Standing = misread
 	case c.Standing == early: // its amendment was undone, and may be made again
-	case fate == gone && !st.standIn && st.successorsOf(of, c.For[0]) != nil: // it may only have got another number
-		if lists[t.List].name == "flows" {
-			return c.lapsingAt(st)
-		}
-		ids := st.successorsOf(of, c.For[0])
-		return claim{Standing: doubted, For: c.For, Or: [2]int{ids[0]}, Through: ids[len(ids)-1]}
-	case fate == gone:
+	case fate == gone: // but see successors.go
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out
 		return c.lapsingAt(st)

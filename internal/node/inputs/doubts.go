@@ -87,7 +87,9 @@ func (c *contents) doubts(by uint64) []doubt {
 		further := c.course.at(by).laterSuccessors(d.List, d.held)
 		if isOpen(d.topic) || isOpen(d.other) || slices.ContainsFunc(further, isOpen) {
 			for _, t := range further {
-				d.further += ", and for " + t.String()
+				if t != d.topic {
+					d.further += ", and for " + t.String()
+				}
 			}
 			open = append(open, d)
 		}

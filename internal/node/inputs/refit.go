@@ -38,7 +38,7 @@ func (s *Store) refit() error {
 	if err := cmp.Or(next.advance(s.course, givenClaimsKey), next.advance(s.course, filedClaimsKey)); err != nil {
 		return err
 	}
-	next.clearIdleDoubts(s.course, present.Region)
+	next.doubtSuccessions(s.contents, s.course, present.Region)
 	now := fitting{Version: present.Version}
 	if s.isTentative() {
 		s.noted(fittingKey, &now)

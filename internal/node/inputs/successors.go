@@ -2,6 +2,7 @@ package inputs
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,63 +10,135 @@ import (
 )
 
 // A branch with no name that goes as another comes between the same buses may only have got another number.
-// So its inputs are doubted, unless it comes to the same whether they are bid or not.
+// Nothing then says what the older inputs in that place are for: those of the one that goes, those that the one that
+// comes had in an earlier life, and those that are still in doubt there. All of them are doubted for each successor,
+// unless it comes to the same whether they are bid or not.
 
-// successorsOf lists, in order, the branches that a stage has anew in the place of one with no name.
-func (st *stage) successorsOf(s subject, was *meaning) (ids []int) {
-	if s.noun != "branch" || was == nil || was.Name != "" {
-		return nil
-	}
-	for _, id := range slices.Sorted(maps.Keys(st.numbering[s.noun])) {
-		isThere := func(n numbering) bool { m := n[s.noun][id]; return m != nil && slices.Equal(m.At, was.At) }
-		if isThere(st.numbering) && !isThere(st.before) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
+// A succession is the step from the branches that the vault had noted to the present ones, over any missed rosters.
+type succession struct {
+	noted, present *stage
+	came, went     map[string][]int // by place, in order
+	open           []doubt          // that had no answer by then
 }
 
-// clearIdleDoubts is for claims that have just been advanced along a course, to a file. It lets a branch's past inputs
-// go with it if they leave its successors as that file has them, and its plans too if none of those changes anything.
-func (c *contents) clearIdleDoubts(along *course, file *grid.Region) {
-	present, keys := along.at(0), []string{filedClaimsKey, givenClaimsKey} // within an interval, the second overrules
-	successors := map[topic][]int{}
-	for _, s := range slices.Concat(c.spans(keys[0]), c.spans(keys[1])) {
-		if of := s.subjects()[0]; isDoubted(s) && present.of(of) == nil {
-			if ids := present.successorsOf(of, along.noted.of(of)); ids != nil {
-				successors[s.topic] = ids
-			}
+func placeOf(branch *meaning) string {
+	if branch == nil {
+		return ""
+	}
+	return fmt.Sprint(branch.At)
+}
+
+// successionOf is for contents that have yet to be advanced along a course.
+func successionOf(c contents, along *course) succession {
+	s := succession{&stage{numbering: along.noted}, along.at(0), map[string][]int{}, map[string][]int{}, nil}
+	was, is := s.noted.numbering["branch"], s.present.numbering["branch"]
+	for _, id := range slices.Sorted(maps.Keys(is)) {
+		if place := placeOf(is[id]); place != placeOf(was[id]) {
+			s.came[place] = append(s.came[place], id)
 		}
 	}
-	if len(successors) == 0 {
+	for _, id := range slices.Sorted(maps.Keys(was)) {
+		switch place := placeOf(was[id]); {
+		case place != placeOf(is[id]):
+			s.went[place] = append(s.went[place], id)
+		case s.came[place] != nil && s.present.shifted[subject{"branch", id}]: // its number may have passed to a twin
+			s.came[place], s.went[place] = append(s.came[place], id), append(s.went[place], id)
+		}
+	}
+	c.course = &course{stages: []*stage{s.noted}}
+	s.open = c.doubts(s.present.from - 1)
+	return s
+}
+
+// successorsOf lists the branches that an input may now be for, given its claims before the step and after it,
+// and returns what it was for. The list is empty if the step raises no question about it.
+func (s succession) successorsOf(e entry, held, is claim) (ids []int, was *meaning) {
+	own := e.subjects()[0]
+	switch {
+	case own.noun != "branch":
+	case is.Standing == away && held.Standing != away:
+		was = is.For[0]
+	case is.Standing == counts && held.Standing == away && s.went[placeOf(s.present.of(own))] != nil:
+		was = s.present.of(own)
+	case held.Standing == doubted:
+		was, ids = s.inherit(e, held)
+	}
+	if was == nil || was.Name != "" || s.came[placeOf(was)] == nil {
+		return nil, nil
+	}
+	return append(ids, s.came[placeOf(was)]...), was
+}
+
+// inherit is for a doubted input. If its doubt passes from a branch that goes, it returns what the input was for,
+// and the other branches that it may be for. One that has been answered passes only to its own branch.
+func (s succession) inherit(e entry, held claim) (was *meaning, staying []int) {
+	was = cmp.Or(held.For[0], s.noted.of(e.subjects()[0]))
+	place, passes := placeOf(was), false
+	isOpen := slices.ContainsFunc(s.open, func(d doubt) bool { return d.topic == e.topic })
+	if !isOpen && e.interval < s.present.from && !slices.Contains(s.came[place], e.IDs[0]) {
+		return nil, nil
+	}
+	for _, t := range append(s.noted.laterSuccessors(e.List, held), e.topic, topic{e.List, held.Or}) {
+		if slices.Contains(s.went[place], t.IDs[0]) {
+			passes = true
+		} else if placeOf(s.present.of(t.subjects()[0])) == place {
+			staying = append(staying, t.IDs[0])
+		}
+	}
+	if !passes {
+		return nil, nil
+	}
+	return was, staying
+}
+
+// doubtSuccessions is for claims that have just been advanced from some earlier contents, along a course, to a file.
+// It doubts no past input if they all leave the successors as that file has them, and no plan if none changes anything.
+func (c *contents) doubtSuccessions(earlier contents, along *course, file *grid.Region) {
+	if along.isSteady() {
 		return
 	}
-	isNewDoubt := func(e entry, held claim) bool {
-		return held.Standing == doubted && successors[e.topic] != nil && held.Or[0] == successors[e.topic][0]
-	}
-	inputs := map[topic][]entry{}
+	s, keys := successionOf(earlier, along), []string{filedClaimsKey, givenClaimsKey} // within an interval, the second overrules
+	inputs, successors := map[topic][]entry{}, map[topic][]int{}
 	for _, key := range keys {
-		held := c.claims(key)
+		held, advanced := earlier.claims(key), c.claims(key)
 		for e := range c.entries(key) {
-			if isNewDoubt(e, held.of(e.topic, e.interval)) {
+			ids, _ := s.successorsOf(e, held.of(e.topic, e.interval), advanced.of(e.topic, e.interval))
+			if ids != nil {
 				inputs[e.topic] = append(inputs[e.topic], e)
+				successors[e.topic] = slices.Compact(slices.Sorted(slices.Values(append(ids, successors[e.topic]...))))
 			}
 		}
+	}
+	if len(inputs) == 0 {
+		return
 	}
 	idleThrough := map[topic]uint64{}
 	for t, all := range inputs {
+		if lists[t.List].name == "flows" {
+			continue
+		}
 		slices.SortStableFunc(all, func(a, b entry) int { return cmp.Compare(a.interval, b.interval) })
 		idleThrough[t] = grid.MaxID
 		for _, id := range successors[t] {
-			idleThrough[t] = min(idleThrough[t], lastIdle(all, *file.Branch(id), present.from))
+			idleThrough[t] = min(idleThrough[t], lastIdle(all, *file.Branch(id), s.present.from))
 		}
 	}
 	for _, key := range keys {
-		c.reclaim(key, func(e entry, held claim) claim {
-			if isNewDoubt(e, held) && e.interval <= idleThrough[e.topic] {
-				return claim{Standing: away, For: along.noted.meaningsOf(e.topic)}
+		held := earlier.claims(key)
+		c.reclaim(key, func(e entry, is claim) claim {
+			ids, was := s.successorsOf(e, held.of(e.topic, e.interval), is)
+			switch of := [2]*meaning{was}; {
+			case ids == nil:
+				return is
+			case lists[e.List].name == "flows":
+				return claim{For: of}.lapsingAt(s.present)
+			case e.interval > idleThrough[e.topic]:
+				return claim{Standing: doubted, For: of, Or: [2]int{slices.Min(ids)}, Through: slices.Max(ids)}
+			case slices.Contains(ids, e.IDs[0]):
+				return claim{}
+			default:
+				return claim{Standing: away, For: of}
 			}
-			return held
 		})
 	}
 }

@@ -24,9 +24,26 @@ A test of the fixes found both on real processes.
 
 **An undone rebuild loses an outage.** Tie 8 was out, by confirmed requests. An amendment put tie 9 in its place, and the operators gave 9's status. The next put 8 back, and 150 MW went on it, with no warning.
 `dropSpent` dropped a doubted request once its doubt was answered. The fix above caused this: before it, the outage counted again. To undo that fix would have a renumbered tie lose its outage again.
-Now such a request goes with its branch instead, and counts again if that comes back. Until it would have been dropped, four intervals on, the way back is still warned of and must be answered.
+Now such a request goes with its branch instead, and is doubted again if that comes back in the other's place.
 The test is `TestAnOutageIsNotLostInSilenceWhenARebuildIsUndone`.
 
 **The warning named one of several parallel branches.** Unnamed ties 8 and 9 became 10 and 11, with new ratings, while 9 was out. The warning asked for 10's status, and that settled the doubt. 82 MW went where 41 could.
 A doubt had room for one other branch, and took the first successor. Now it names them all, and the region sits out until each has its figures.
 The test is `TestADoubtNamesEveryParallelLineThatAnOutageMayBeFor`.
+
+## One rule for all of them
+
+A test of those fixes found four more on real processes. Each came from raising the doubt in `claim.after`, for one input and one roster at a time.
+
+| how it showed | cause | test |
+| --- | --- | --- |
+| Tie 8 was out, became 9, was repaired, and became 8 again. The ended outage counted again. An ended rating put 150 MW on a tie of 60. | The fix above let the old request count again, unasked. | `TestAnOutageThatEndedUnderAnotherNumberDoesNotComeBack`, `TestARatingThatWasNeverInDoubtDoesNotComeBackOnceAnotherHasFollowedIt` |
+| An agent was down across a rebuild and a later amendment. It bid without the outage, and gave no warning. | A missed roster has numbers but no buses, so it showed no successor. | `TestAnOutageIsDoubtedThoughTheAgentMissedTheRosterThatRenumberedItsBranch` |
+| Parallel ties 8 and 9 became 9 and 10, with 8 out. The warning asked only for 10, and 82 MW went where 51 could. | Only a number that was new at those buses was a successor. | `TestADoubtNamesATwinWhoseNumberMayHavePassedToTheLineThatIsOut` |
+| Tie 8 became 9, nobody answered, and 9 became 10. The doubt vanished, and 150 MW went on the tie. | A doubt stayed with its first successors. | `TestADoubtPassesToTheNextSuccessorUnlessItHasBeenAnswered` and the two after it |
+
+**Fix.** `claim.after` no longer knows of successors. `doubtSuccessions` compares the last noted file with the present one. Where an unnamed branch has given way to another, it doubts every older input in that place that would change a successor:
+those of the one that goes, those of one that comes back, and those that are still unanswered. A twin whose figures do not show that it kept its number is a successor too.
+
+**Cost.** To undo a rebuild that has come into force needs an answer too, if the old branch's last input differs from its file. Nothing else is right for both histories: "8 is out, 9 is in service" may be two lines, or one that was repaired.
+`TestTheWayBackFromARebuildKeepsNoRegionOutForNothing` has the cases that ask nothing.
