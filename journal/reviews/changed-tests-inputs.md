@@ -28,7 +28,7 @@ The tests of `node/operator` moved to `inputs`, `spool` and `operator`, on the f
 
 ## The random test's model, on a unit that was never bid
 
-Seed 9900431 of `TestAnAmendedAgentBidsWhatItWasToldAndOpensEveryBid` failed. A second reader has yet to check this change.
+Seed 9900431 of `TestAnAmendedAgentBidsWhatItWasToldAndOpensEveryBid` failed.
 
 **The history.** Generator 7 is wind, and has offers. Diesel is scheduled to take its number, and is offered. That amendment is undone and made again.
 The region sits out diesel's one interval, for wind's offers. Then solar has the number at wind's bus, which counts as wind renamed.
@@ -45,3 +45,8 @@ The model still allows one outcome: the region must bid, with exactly wind's fig
 | --- | --- |
 | `TestAnOfferWaitsAndIsNamedIfItsUnitCameAndWentWhileTheRegionSatOut` | That history, with restarts. It also demands the warning, which the model does not while wind has an offer. |
 | `TestAnOfferKeepsARegionOutIfTheVeryAmendmentThatItWasForHasHeld` | Without the undoing, the region still sits out. |
+
+**A second reader's verdict: as strict as before.** The old model was wrong to demand a sitting out for an offer that was in no bid, and the new one still allows a single outcome.
+Of seeds 9900400 to 9900499, the old model fails only that one, and the new one none.
+The exception copies a rule of the store's (`afterStaying`), so the model is no independent judge of that rule. Four mutants of it were tried, and the new tests fail each.
+Two let the offer count, and the seed fails those too. Only the new tests, and not that seed, see the offer lapse, or wait though its very amendment has held.
