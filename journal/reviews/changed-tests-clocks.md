@@ -34,7 +34,7 @@ Each fault was planted in one step of a shortened sweep. The old test fails on a
 | 1.2 s of work on the step's thread, the first time only, as with a cold cache | **passes** | fails |
 | One pause of 5.2 s | passes | passes |
 
-**The remedy, which the reader accepts.** A step that overruns its thread's limit fails at once. A strategy that overran only on the wall must pass alone twice: on all processors, and on one.
+**The remedy, which the reader wrote and accepts, is in place.** A step that overruns its thread's limit fails at once. A strategy that overran only on the wall must pass alone twice: on all processors, and on one.
 That can still miss a wait of over 5 s that does not repeat alone. The survey and `-strategy` replay nothing, so a pause can still fail them.
 
 One processor fails no ordinary strategy: 255 from both stages passed on it, and their longest step took 0.39 s on the wall and 0.04 s of its thread's time.
