@@ -23,8 +23,9 @@ The least disturbed of at most three plays is judged as before, so CI still fail
 | option for the sweep | result |
 | --- | --- |
 | Drop the limit on the wall. | The work of other goroutines would go unseen. |
-| Give it the machine to itself. | That shortens the exposure, and does not end it. |
+| **Give it the machine to itself.** | Chosen. It is then exposed for minutes, not for the half hour of the busy steps. That alone does not end the risk. |
 | Count the processor time of the whole process, with one run in each. | That would miss a step that sleeps, and each process would need its own tables of signatures. |
-| **Time a strategy that overran once more, alone and on one processor.** | Chosen. The limits are the same, and a strategy does the same work each time. |
+| Time any strategy that overran once more, alone and on one processor. | Built, and [rejected by a second reader](../reviews/changed-tests-clocks.md): two planted faults passed. |
+| **Time one that overran only on the wall twice more, alone: on all processors, and on one.** | Chosen. It must pass both times. The limits are the same, and a strategy does the same work each time. |
 
 Every other test on the clock can still fail in such a spell.
