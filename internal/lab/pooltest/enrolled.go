@@ -1,15 +1,28 @@
 package pooltest
 
-import "tieline.dev/tieline/internal/protocol/pool"
+import (
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
 
 // EnrolStandIn has a region enrol again as its data now are, with every agent's consent. It returns the key of its stand-in.
 func (p *Pool) EnrolStandIn(region int) pool.Hash {
-	now, data := p.Pool.Current(), p.Regions[region-1]
-	described, secret := *now.Member(pool.Agent(region)), p.Secret(pool.Agent(region))
-	described.Describe(data)
-	m := pool.Enrol("Example", described, secret)
-	e, key, err := pool.EnrolStandIn(m, nil, data, secret)
-	standIns := []pool.EnrolledStandIn{must(e, err).WrappedFor(now.Replicas, key)}
-	p.amend(&pool.Amendment{Reason: "a stand-in", Enrol: []*pool.Member{m}, StandIns: standIns})
-	return key
+	return p.EnrolStandInsAfter(map[int]*grid.Region{region: nil})[region]
+}
+
+// EnrolStandInsAfter is the same for some regions at once. Each comes with the file that it replaces, or nil.
+func (p *Pool) EnrolStandInsAfter(before map[int]*grid.Region) map[int]pool.Hash {
+	now, a, keys := p.Pool.Current(), &pool.Amendment{Reason: "a stand-in"}, map[int]pool.Hash{}
+	for _, region := range slices.Sorted(maps.Keys(before)) {
+		described, secret, data := *now.Member(pool.Agent(region)), p.Secret(pool.Agent(region)), p.Regions[region-1]
+		described.Describe(data)
+		m := pool.Enrol("Example", described, secret)
+		e, key, err := pool.EnrolStandIn(m, before[region], data, secret)
+		a.Enrol, a.StandIns, keys[region] = append(a.Enrol, m), append(a.StandIns, must(e, err).WrappedFor(now.Replicas, key)), key
+	}
+	p.amend(a)
+	return keys
 }

@@ -68,7 +68,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 		codeTie(c, t)
 		codeRatings(&t.Branch)
 	})
-	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
+	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, CodeLimitedInterface)
 	wire.Each(c, &d.Links, grid.MaxLinks, codeLink)
 	d.codeReserves(c)
 }

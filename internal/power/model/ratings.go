@@ -123,7 +123,7 @@ func (r *Ratings) Code(c *wire.Coder) {
 		codeRating(c, &t.LimitMW)
 		codeRating(c, &t.EmergencyMW)
 	})
-	wire.Each(c, &r.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
+	wire.Each(c, &r.Interfaces, grid.MaxInterfaces, CodeLimitedInterface)
 	wire.List(c, (*[]Supply)(&r.Supplies), MaxTies)
 	wire.Each(c, &r.HVDC, grid.MaxLinks, codeLink)
 	codeObligations(c, &r.Obligations)

@@ -86,3 +86,12 @@ func TestWhatAScheduleLeavesInAHeldIslandIsListedAndPassesItsAudit(t *testing.T)
 		}
 	}
 }
+
+// An explanation adds a dispatch's list to those injections, and works out the flows from the sums.
+func TestAHeldIslandsShortageIsCountedOnceInWhatItInjects(t *testing.T) {
+	s := heldWithAnIsland().ruledOn(t, 2, 8)
+	at, listed := slices.Index(s.Wiring.Buses, 12), s.Curtailments(nil, nil)
+	if mw := s.BeforeCurtailments().BusMW[at] + listed[0].MW; math.Abs(mw) > 1e-6 || math.Abs(s.BusMW[at]) > 1e-6 {
+		t.Errorf("an island of one bus injects %g MW, and is held at %g", mw, s.BusMW[at])
+	}
+}

@@ -182,10 +182,12 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	if g.now.Settings.Market.SurplusPrice == 0 {
 		r.takeBack(&kept.Outputs.Surpluses, -1)
 	}
-	r.takeEquipment(g.then)
-	if g.enrolsAnew(kept.Region) {
+	anew := g.enrolsAnew(kept.Region)
+	r.takeEquipment(g.then, anew)
+	if anew {
 		earlier := g.earlier(kept.Region, b)
 		r.TakeChanges(earlier, r.enrolled)
+		r.TakeInterfaceChanges(earlier, r.enrolled)
 		r.takeOutsideLinks(earlier, b.Signed, &kept.Outputs)
 	}
 	r.takeSecurity(g.then.Settings.Market.Contingencies)
@@ -274,8 +276,9 @@ func (r *refit) takeBack(list *[]model.Unbalance, sign float64) {
 }
 
 // takeEquipment adds what the region has enrolled since it signed, and drops the branches that it has given up.
-func (r *refit) takeEquipment(then *pool.Roster) {
-	had, has, own := then.Modelled(r.Equipment.ID), r.territory(), &r.Equipment
+// Unless it has enrolled anew, the ends that it signed for a line are the newer.
+func (r *refit) takeEquipment(then *pool.Roster, anew bool) {
+	had, has, own, filed := then.Modelled(r.Equipment.ID), r.territory(), &r.Equipment, r.enrolled.Branches()
 	for _, bus := range has.Buses {
 		if !had.HasBus(bus) {
 			r.Buses[bus] = interior.FixedBus{Idle: true}
@@ -285,13 +288,13 @@ func (r *refit) takeEquipment(then *pool.Roster) {
 		return !grid.IsLead(l.ID) && !Subset([]int{l.ID}, has.Lines)
 	})
 	for i, signed := range lines {
-		if l := r.enrolled.Equipment.Branch(signed.ID); l != nil && (l.From != signed.From || l.To != signed.To) {
-			lines[i] = *l // as when a new bus is cut into it
+		if l := filed[signed.ID]; anew && l != nil && (l.From != signed.From || l.To != signed.To) {
+			lines[i] = r.enrolled.WithInputs(*l, &signed) // as when a new bus is cut into it
 		}
 	}
 	for _, l := range r.enrolled.Equipment.Lines {
 		if !Subset([]int{l.ID}, had.Lines) {
-			lines = append(lines, l)
+			lines = append(lines, r.enrolled.WithInputs(l, own.Branch(l.ID))) // it may have been a tie
 		}
 	}
 	slices.SortFunc(lines, func(a, b grid.Branch) int { return a.ID - b.ID })
@@ -309,7 +312,11 @@ func (r *refit) takeEquipment(then *pool.Roster) {
 func (r *refit) tie(t pool.Tie) grid.Tie {
 	said := r.Equipment.Branch(t.Branch)
 	if said == nil || said.From != t.From || said.To != t.To {
+		signed := said
 		said, r.Supplies[t.Branch] = r.enrolled.Equipment.Branch(t.Branch), r.enrolled.Supplies[t.Branch]
+		if said != nil {
+			said = new(r.enrolled.WithInputs(*said, signed))
+		}
 	}
 	b := *cmp.Or(said, &grid.Branch{ID: t.Branch, From: t.From, To: t.To})
 	b.MWPerRad, b.ShiftMW = t.MWPerRad, t.ShiftMW

@@ -59,7 +59,7 @@ func EnrolStandIn(m *Member, before, data *grid.Region, secret *Secret) (*Enroll
 	if err != nil {
 		return nil, Hash{}, fmt.Errorf("region %d: %w", data.ID, err)
 	}
-	plain.Changes = interior.BranchChanges(before, data)
+	plain.Changes, plain.Redrawn = interior.BranchChanges(before, data), interior.InterfaceChanges(before, data)
 	e, key := encryptStandIn(m, wire.Encode(plain), secret)
 	return e, key, nil
 }
@@ -192,7 +192,7 @@ func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units ma
 	if err := cmp.Or(err, r.CheckStated(region, x.Stated)); err != nil {
 		return nil, nil, err
 	}
-	x.Changes, x.Out, units = plain.Changes, plain.Out, map[int]interior.FixedUnit{}
+	x.Changes, x.Redrawn, x.Out, units = plain.Changes, plain.Redrawn, plain.Out, map[int]interior.FixedUnit{}
 	for i, u := range plain.Units {
 		units[t.Gens[i]] = u
 	}

@@ -19,7 +19,7 @@ func (r *Replica) StandInsAfter(known uint64) (interval uint64, standIns []*mode
 			return 0, nil
 		}
 		s = interior.Rescheduled(s, grid.Ruling{Terms: grid.Terms{Interchange: o.Parts[i].Outputs.Ruled}})
-		standIns = append(standIns, &s.Frozen)
+		standIns = append(standIns, s.BeforeCurtailments())
 	}
 	return o.Head.Interval, standIns
 }

@@ -13,12 +13,13 @@ import (
 type BranchChange struct {
 	Branch                               int
 	Status, Reactance, Rating, Emergency bool
+	Moved                                bool // it has other ends, and is known to be the same branch
 }
 
 // Code implements wire.Value.
 func (x *BranchChange) Code(c *wire.Coder) {
 	wire.Uint(c, &x.Branch)
-	c.Flags(&x.Status, &x.Reactance, &x.Rating, &x.Emergency)
+	c.Flags(&x.Status, &x.Reactance, &x.Rating, &x.Emergency, &x.Moved)
 }
 
 // BranchChanges compares two files of a region. The first is nil for a newcomer.
@@ -26,14 +27,20 @@ func BranchChanges(before, after *grid.Region) (list []BranchChange) {
 	if before == nil {
 		return nil
 	}
-	branches := slices.Clone(after.Lines)
-	for _, tie := range after.Ties {
-		branches = append(branches, tie.Branch)
-	}
-	for _, is := range branches {
-		if was := before.Branch(is.ID); was != nil && *was != is {
-			list = append(list, changeOf(was, &is))
+	old, now := landmarksOf(before), landmarksOf(after)
+	for _, is := range branchesOf(after) {
+		was := before.Branch(is.ID)
+		if was == nil || *was == is {
+			continue
 		}
+		change := changeOf(was, &is)
+		switch moveOf(old, now, was, &is) {
+		case moved:
+			change.Moved = true
+		case replaced:
+			change = BranchChange{Branch: is.ID, Status: true, Reactance: true, Rating: true, Emergency: true}
+		}
+		list = append(list, change)
 	}
 	return list
 }
@@ -74,7 +81,7 @@ func (x *Fixed) TakeChanges(earlier, enrolled *Fixed) {
 		}
 		if filed := was[b.ID]; filed != nil {
 			live := changeOf(filed, &b)
-			b = BranchChange{b.ID, !live.Status, !live.Reactance, !live.Rating, !live.Emergency}.made(b, is[b.ID])
+			b = BranchChange{Status: !live.Status, Reactance: !live.Reactance, Rating: !live.Rating, Emergency: !live.Emergency}.made(b, is[b.ID])
 		}
 		return changes[b.ID].made(b, is[b.ID])
 	}

@@ -13,9 +13,10 @@ import (
 // settings, so it has all that any of them could need.
 type Enrolled struct {
 	Frozen  model.Frozen
-	Units   []FixedUnit    // one for each generator
-	Changes []BranchChange // since the region's last file
-	Out     []grid.Branch  // the lines that are out of service, which an input may yet close
+	Units   []FixedUnit       // one for each generator
+	Changes []BranchChange    // since the region's last file
+	Out     []grid.Branch     // the lines that are out of service, which an input may yet close
+	Redrawn []InterfaceChange // since the last file too. It is left out if empty.
 }
 
 // A FixedUnit is a generator's part of its bus's injection, and its weight in picking up a lost unit.
@@ -37,6 +38,11 @@ func (e *Enrolled) Code(c *wire.Coder) {
 			c.Float(figure)
 		}
 	})
+	if len(e.Redrawn) > 0 || c.Unread() > 0 {
+		if wire.List(c, &e.Redrawn, 2*grid.MaxInterfaces); len(e.Redrawn) == 0 {
+			c.Fail("an empty list of changed interfaces is not left out")
+		}
+	}
 }
 
 // Enrol fixes a valid region as it runs while nobody dispatches it. It serves its own load as far as it can, with

@@ -25,9 +25,10 @@ type Fixed struct {
 	Supplies  map[int]model.Supply // by tie
 	HVDC      model.LinksMW
 	Awards    model.Awards
-	Changes   []BranchChange // of an enrolled one
-	Out       []grid.Branch  // likewise
-	GivesWay  bool           // as in a stand-in
+	Changes   []BranchChange    // of an enrolled one
+	Out       []grid.Branch     // likewise
+	Redrawn   []InterfaceChange // likewise
+	GivesWay  bool              // as in a stand-in
 }
 
 // A FixedBus is what a stand-in says of one bus.
