@@ -18,7 +18,8 @@ type rebuilding struct {
 	// first, input and next edit its first file, what it signs, and the file that it enrols while it is away.
 	first, input, next func(r *grid.Region)
 	// twice has it enrol that file again, so that the newest stand-in names no change.
-	twice bool
+	twice  bool
+	secure bool // the pool has N-1
 }
 
 // heldRegion returns the equipment on which it is then held.
@@ -34,6 +35,7 @@ func (c rebuilding) heldRegion(t *testing.T) *grid.Region {
 	}
 	marketOf := func(r *grid.Region) grid.Market {
 		m := grid.Market{Penalties: grid.DefaultMarket().Penalties}
+		m.Contingencies.All = c.secure
 		for _, f := range r.Interfaces {
 			m.Interfaces = append(m.Interfaces, f.Interface)
 		}
@@ -102,6 +104,10 @@ func out(branch int) func(*grid.Region) {
 	return func(r *grid.Region) { r.Branch(branch).InService = false }
 }
 
+func closed(branch int) func(*grid.Region) {
+	return func(r *grid.Region) { r.Branch(branch).InService = true }
+}
+
 func newLine(from, to int) func(*grid.Region) {
 	return func(r *grid.Region) {
 		r.Lines = append(r.Lines, grid.Branch{ID: 200, From: from, To: to, InService: true, MWPerRad: 800, LimitMW: 900})
@@ -121,7 +127,7 @@ func TestAHeldBranchWithOtherEndsKeepsItsInputsIfItIsTheSameBranch(t *testing.T)
 		"an uprated line is turned":    {rebuilding{input: rated(6, 950), next: ends(6, 10, 6)}, 6, 950},
 		"a named line moves":           {rebuilding{first: called(6, "A"), input: rated(6, 950), next: ends(6, 2, 14)}, 6, 950},
 		"its file rerates it too":      {rebuilding{next: all(ends(6, 10, 6), rated(6, 950))}, 6, 950},
-		"its file has it open":         {rebuilding{first: all(newLine(6, 10), out(6)), input: func(r *grid.Region) { r.Branch(6).InService = true }, next: ends(6, 10, 6)}, 6, 900},
+		"its file has it open":         {rebuilding{first: all(newLine(6, 10), out(6)), input: closed(6), next: ends(6, 10, 6)}, 6, 900},
 		"a derated one may have moved": {rebuilding{input: rated(6, 20), next: ends(6, 2, 10)}, 6, 20},
 		"an uprated one may have":      {rebuilding{input: rated(6, 950), next: ends(6, 2, 10)}, 6, 900},
 		"an open one may have":         {rebuilding{input: out(12), next: ends(12, 14, 7)}, 12, open},
@@ -146,6 +152,45 @@ func TestAHeldBranchWithOtherEndsKeepsItsInputsIfItIsTheSameBranch(t *testing.T)
 				t.Errorf("it is held as %+v", b)
 			}
 		})
+	}
+}
+
+func TestANewFileRaisesNoRatingThatAHeldRegionGaveByAnInput(t *testing.T) {
+	angle := func(mw float64) func(*grid.Region) { return func(r *grid.Region) { r.Branch(6).AngleLimitMW = mw } }
+	emergency := func(mw float64) func(*grid.Region) { return func(r *grid.Region) { r.Branch(6).EmergencyMW = mw } }
+	for name, c := range map[string]struct {
+		rebuilding
+		want [2]float64
+	}{
+		"a derating, under a new angle limit": {rebuilding{first: angle(500), input: rated(6, 20), next: angle(450)}, [2]float64{20}},
+		"a derating, over it":                 {rebuilding{first: angle(500), input: rated(6, 480), next: angle(450)}, [2]float64{450}},
+		"an uprating, under it":               {rebuilding{first: angle(2000), input: rated(6, 950), next: angle(1900)}, [2]float64{950}},
+		"no input, and a wider one":           {rebuilding{first: angle(500), next: angle(550)}, [2]float64{550}},
+		"a derating, under a new rating":      {rebuilding{input: rated(6, 20), next: rated(6, 950)}, [2]float64{20}},
+		"a derating, over one":                {rebuilding{input: rated(6, 800), next: rated(6, 700)}, [2]float64{700}},
+		"an emergency derating":               {rebuilding{first: emergency(910), input: emergency(905), next: emergency(950), secure: true}, [2]float64{900, 905}},
+		"none":                                {rebuilding{first: emergency(910), next: emergency(950), secure: true}, [2]float64{900, 950}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if b := c.heldRegion(t).Branch(6); [2]float64{b.LimitMW, b.EmergencyMW} != c.want {
+				t.Errorf("it is held as %+v", b)
+			}
+		})
+	}
+}
+
+func TestAHeldLineHasAnUnevenAngleLimitJustWhileItIsClosed(t *testing.T) {
+	uneven := func(lowMW, highMW grid.Bound) func(*grid.Region) {
+		return func(r *grid.Region) {
+			r.Interfaces = []grid.LimitedInterface{{Interface: grid.Interface{ID: 1_000_000_006, Branches: []int{6}}, MinMW: lowMW, MaxMW: highMW}}
+		}
+	}
+	first := all(newLine(6, 10), uneven(-50, 60))
+	if f := (rebuilding{first: first, input: out(6), next: uneven(5, 70)}).heldRegion(t).Interfaces[0]; !f.Equal(f.Unlimited()) {
+		t.Errorf("an open line has %+v", f)
+	}
+	if f := (rebuilding{first: all(first, out(6)), input: closed(6), next: uneven(-50, 70)}).heldRegion(t).Interfaces[0]; f.MinMW != -50 {
+		t.Errorf("a closed line has %+v", f)
 	}
 }
 

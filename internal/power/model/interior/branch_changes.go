@@ -13,13 +13,32 @@ import (
 type BranchChange struct {
 	Branch                               int
 	Status, Reactance, Rating, Emergency bool
-	Moved                                bool // it has other ends, and is known to be the same branch
+	Moved                                bool         // it has other ends, and is known to be the same branch
+	Limits                               *LimitChange // of a branch that is not replaced, if Rating or Emergency is set
+}
+
+// A LimitChange tells a signed limit that was the last file's from one that an input gave.
+type LimitChange struct {
+	Was    model.Rating // with the angle limit, as a stand-in has it
+	MostMW float64      // what the change leaves of an input's rating, or 0 for all
+}
+
+// Code implements wire.Value.
+func (x *LimitChange) Code(c *wire.Coder) {
+	for _, mw := range []*float64{&x.Was.LimitMW, &x.Was.EmergencyMW, &x.MostMW} {
+		if c.Float(mw); *mw < 0 || *mw > grid.MaxMW {
+			c.Fail("a rating is out of range")
+		}
+	}
 }
 
 // Code implements wire.Value.
 func (x *BranchChange) Code(c *wire.Coder) {
 	wire.Uint(c, &x.Branch)
-	c.Flags(&x.Status, &x.Reactance, &x.Rating, &x.Emergency, &x.Moved)
+	hasLimits := x.Limits != nil
+	if c.Flags(&x.Status, &x.Reactance, &x.Rating, &x.Emergency, &x.Moved, &hasLimits); hasLimits {
+		wire.Ref(c, &x.Limits)
+	}
 }
 
 // BranchChanges compares two files of a region. The first is nil for a newcomer.
@@ -34,6 +53,12 @@ func BranchChanges(before, after *grid.Region) (list []BranchChange) {
 			continue
 		}
 		change := changeOf(was, &is)
+		if change.Rating || change.Emergency {
+			change.Limits = &LimitChange{model.Rating{LimitMW: was.KeptLimitMW(), EmergencyMW: was.EmergencyMW}, is.AngleLimitMW}
+			if was.LimitMW != is.LimitMW {
+				change.Limits.MostMW = is.KeptLimitMW()
+			}
+		}
 		switch moveOf(old, now, was, &is) {
 		case moved:
 			change.Moved = true
@@ -109,7 +134,7 @@ func (x *Fixed) TakeChanges(earlier, enrolled *Fixed) {
 	}
 }
 
-// made returns b with the changed figures of a newer version.
+// made returns b with the changed figures of a newer version. A rating that the last file did not have is only ever lowered.
 func (x BranchChange) made(b grid.Branch, newer *grid.Branch) grid.Branch {
 	if x.Status {
 		b.InService = newer.InService
@@ -117,11 +142,21 @@ func (x BranchChange) made(b grid.Branch, newer *grid.Branch) grid.Branch {
 	if x.Reactance {
 		b.MWPerRad, b.ShiftMW = newer.MWPerRad, newer.ShiftMW
 	}
+	next := model.RatingOf(newer)
+	if l := x.Limits; l != nil {
+		lower := model.RatingOf(&b).Lower(model.Rating{LimitMW: l.MostMW, EmergencyMW: next.EmergencyMW})
+		if b.LimitMW != l.Was.LimitMW {
+			next.LimitMW = lower.LimitMW
+		}
+		if b.EmergencyMW != l.Was.EmergencyMW {
+			next.EmergencyMW = lower.EmergencyMW
+		}
+	}
 	if x.Rating {
-		b.LimitMW = newer.LimitMW
+		b.LimitMW = next.LimitMW
 	}
 	if x.Emergency {
-		b.EmergencyMW = newer.EmergencyMW
+		b.EmergencyMW = next.EmergencyMW
 	}
 	return b
 }

@@ -62,13 +62,30 @@ func haveNoCommonTerm(a, b grid.LimitedInterface) bool {
 	return len(a.Branches) > 0 && len(b.Branches) > 0 && !slices.ContainsFunc(a.Branches, shared)
 }
 
-// TakeInterfaceChanges is TakeChanges for the limits of interfaces. A signed limit that an earlier file had is no input,
+// angleLimited is the branch for whose angle limits some version of an interface stands, or 0.
+func angleLimited(versions ...grid.LimitedInterface) int {
+	if i := slices.IndexFunc(versions, grid.LimitedInterface.IsAngleLimit); i >= 0 {
+		return versions[i].Branches[0]
+	}
+	return 0
+}
+
+// TakeInterfaceChanges follows TakeChanges, for the limits of interfaces. A signed limit that an earlier file had is no input,
 // and takes the new file's. Any other stays, unless the new file has changed that limit too, or has another sum
 // and does not say why. The tighter then holds.
 func (x *Fixed) TakeInterfaceChanges(earlier, enrolled *Fixed) {
 	x.Equipment.Interfaces = slices.Clone(x.Equipment.Interfaces)
 	for i, signed := range x.Equipment.Interfaces {
 		is, _ := interfaceIn(&enrolled.Equipment, signed.ID)
+		if limited := angleLimited(signed, is); limited != 0 { // an open branch has no angle limit, so a stand-in gives none
+			if b := x.Equipment.Branch(limited); b == nil || !b.InService {
+				x.Equipment.Interfaces[i] = signed.Unlimited()
+				continue
+			}
+			if b := enrolled.Equipment.Branch(limited); b == nil || !b.InService {
+				continue
+			}
+		}
 		f, change := signed, InterfaceChange{Was: is}
 		inDoubt := haveNoCommonTerm(signed, is)
 		if at := slices.IndexFunc(enrolled.Redrawn, func(c InterfaceChange) bool { return c.Was.ID == signed.ID }); at >= 0 {
