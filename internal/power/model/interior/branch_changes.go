@@ -26,7 +26,8 @@ type LimitChange struct {
 // Code implements wire.Value.
 func (x *LimitChange) Code(c *wire.Coder) {
 	for _, mw := range []*float64{&x.Was.LimitMW, &x.Was.EmergencyMW, &x.MostMW} {
-		if c.Float(mw); *mw < 0 || *mw > grid.MaxMW {
+		c.Float(mw)
+		if *mw < 0 || *mw > grid.MaxMW {
 			c.Fail("a rating is out of range")
 		}
 	}
@@ -36,7 +37,8 @@ func (x *LimitChange) Code(c *wire.Coder) {
 func (x *BranchChange) Code(c *wire.Coder) {
 	wire.Uint(c, &x.Branch)
 	hasLimits := x.Limits != nil
-	if c.Flags(&x.Status, &x.Reactance, &x.Rating, &x.Emergency, &x.Moved, &hasLimits); hasLimits {
+	c.Flags(&x.Status, &x.Reactance, &x.Rating, &x.Emergency, &x.Moved, &hasLimits)
+	if hasLimits {
 		wire.Ref(c, &x.Limits)
 	}
 }

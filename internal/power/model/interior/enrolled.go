@@ -39,7 +39,8 @@ func (e *Enrolled) Code(c *wire.Coder) {
 		}
 	})
 	if len(e.Redrawn) > 0 || c.Unread() > 0 {
-		if wire.List(c, &e.Redrawn, 2*grid.MaxInterfaces); len(e.Redrawn) == 0 {
+		wire.List(c, &e.Redrawn, 2*grid.MaxInterfaces)
+		if len(e.Redrawn) == 0 {
 			c.Fail("an empty list of changed interfaces is not left out")
 		}
 	}
