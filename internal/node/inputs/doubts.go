@@ -42,7 +42,11 @@ func (d doubt) String() string {
 func isDoubted(s span) bool { return s.Standing == doubted }
 
 // doubts lists those that no later input has settled by an interval.
-func (c *contents) doubts(by uint64) []doubt {
+func (c *contents) doubts(by uint64) []doubt { return c.unsettled(by, false) }
+
+// unsettled is doubts, but may add those about a branch that wait only for a successor which has gone too.
+// It may come back. Only the first and the last are known once they have gone.
+func (c *contents) unsettled(by uint64, dormantToo bool) []doubt {
 	keys := []string{standingClaimsKey, filedClaimsKey, givenClaimsKey} // within an interval, each overrules the last
 	if !slices.ContainsFunc(keys, func(key string) bool { return slices.ContainsFunc(c.spans(key), isDoubted) }) {
 		return nil
@@ -80,12 +84,12 @@ func (c *contents) doubts(by uint64) []doubt {
 	}
 	var open []doubt
 	for f, d := range last {
+		lacksAnswer := func(t topic) bool { return settled[figure{t, f.side}] <= rank(d.key, d.interval) }
 		// Nothing can be given for what the region no longer has, and nothing is bid for it.
-		isOpen := func(t topic) bool {
-			return settled[figure{t, f.side}] <= rank(d.key, d.interval) && c.course.at(by).hasAll(t)
-		}
+		isOpen := func(t topic) bool { return lacksAnswer(t) && c.course.at(by).hasAll(t) }
+		waits := d.isGone && d.held.Through != 0 && (lacksAnswer(d.other) || lacksAnswer(topic{d.List, [2]int{d.held.Through}}))
 		further := c.course.at(by).laterSuccessors(d.List, d.held)
-		if isOpen(d.topic) || isOpen(d.other) || slices.ContainsFunc(further, isOpen) {
+		if isOpen(d.topic) || isOpen(d.other) || slices.ContainsFunc(further, isOpen) || dormantToo && waits {
 			for _, t := range further {
 				if t != d.topic {
 					d.further += ", and for " + t.String()

@@ -38,7 +38,7 @@ func (c *contents) dropSpent(by uint64) {
 		return
 	}
 	// An input that is early, is doubted or has lapsed overrules no other with its number, and none overrules it.
-	doubts := c.doubts(by)
+	doubts := c.unsettled(by, true)
 	c.retireAnswered(doubts, by)
 	held, waiting, named := c.claims(givenClaimsKey), map[uint64]given{}, map[topic]bool{}
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {

@@ -33,7 +33,8 @@ func successionOf(c contents, along *course) succession {
 	s := succession{&stage{numbering: along.noted}, along.at(0), map[string][]int{}, map[string][]int{}, nil}
 	was, is := s.noted.numbering["branch"], s.present.numbering["branch"]
 	for _, id := range slices.Sorted(maps.Keys(is)) {
-		if place := placeOf(is[id]); place != placeOf(was[id]) {
+		lacksIt := func(st *stage) bool { return st.missed && st.of(subject{"branch", id}) == nil }
+		if place := placeOf(is[id]); place != placeOf(was[id]) || slices.ContainsFunc(along.stages, lacksIt) {
 			s.came[place] = append(s.came[place], id)
 		}
 	}

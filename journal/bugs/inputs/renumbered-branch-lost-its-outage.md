@@ -47,3 +47,31 @@ those of the one that goes, those of one that comes back, and those that are sti
 
 **Cost.** To undo a rebuild that has come into force needs an answer too, if the old branch's last input differs from its file. Nothing else is right for both histories: "8 is out, 9 is in service" may be two lines, or one that was repaired.
 `TestTheWayBackFromARebuildKeepsNoRegionOutForNothing` has the cases that ask nothing.
+If neither end of a tie answers, that can cost a pool its quorum, as a rebuild can.
+
+## Gaps in that rule
+
+A reading of that fix found the first two. Each then showed on real processes, as 150 MW on a tie that was out, with no warning. A test of the fixes saw the third.
+
+**A rebuild that came and went while the agent was down.** An outage was given ahead for tie 9. The agent missed both 8 becoming 9 and the way back, and set the outage aside unasked.
+Its last file and its present one were the same, so nothing had come in 9's place. Now a branch that a missed roster lacks counts as one that has come.
+The test is `TestAnOutageIsDoubtedThoughTheAgentMissedTheWholeLifeOfItsBranch`.
+
+That fix leaves two cases, which `TestAnAgentThatMissedARebuildAndItsUndoingAsksWhatAnyOtherWould` shows. It is expected to fail.
+
+- If the way back holds at once, the rosters do not say whether 9 was ever in force. Its inputs go on waiting for it.
+- If 8 was out, and an input that was given ahead has 9 in service, 8's outage counts again unasked. A missed roster has no buses, so nothing shows that another had taken 8's place.
+
+**A successor that left for a while.** Tie 8 was out and became 9, and nobody answered. One amendment removed 9, and a later one put it back. Four intervals on, `retireAnswered` had taken the doubt for answered, since it kept no region out. A row in a file was asked for again.
+Now a request keeps its doubt too, until its first and its last successor have their figures. The test is `TestAnUnansweredDoubtComesBackWithItsSuccessor`.
+The cost is that the region is asked whenever 8 or 9 is used again, however late, and wherever that branch is.
+
+A claim has only the lowest and the highest number of its successors, so one between them is still forgotten once it has gone. A cure needs the whole list in the vault, and has not been tried.
+`TestAnUnansweredDoubtComesBackWithTheSecondOfThreeSuccessors` is expected to fail.
+
+If a tie 10 is added instead, nobody is asked. It takes no branch's place, and would not get 8's outage either if 8 had simply been removed.
+
+**The tie carries flow while its region sits out.** If only that region had said that 8 was out, 9 is dispatched as closed until the operator answers: 150 MW on real processes.
+The region is held on its enrolled figures for any new number, as is [one that is down](../network/held-branch-lost-its-inputs.md#still-open). The other end can open the tie with an outage of its own.
+No cure has been tried. To hold 9 open would be the opposite guess, and wrong for a new tie that replaces a dead one.
+`TestATieThatIsOutStaysOpenUnderAnotherNumberWhileItsRegionIsHeld` is expected to fail.
