@@ -68,7 +68,7 @@ type claim struct {
 	Standing standing    `json:"standing,omitempty"`
 	For      [2]*meaning `json:"for"`               // by subject, or nil where that is not known
 	Version  int         `json:"version,omitempty"` // of the roster that an early or renamed one was given for
-	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed
+	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed, or has been doubted for successors
 	Or       [2]int      `json:"or,omitzero"`       // the other numbers that a doubted one may be meant for, or its own
 	Through  int         `json:"through,omitempty"` // if its branch has successors, the last; Or has the first
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // Now and then nothing says what an input's number was meant for. To bid it would be a guess, and so would it be to
@@ -15,14 +18,12 @@ type doubt struct {
 	key      string // of its claims
 	interval uint64
 	topic
-	other   topic // that it may be meant for, or the same
-	isGone  bool  // nothing can be given under its own number
-	held    claim
-	further string // names any others that it may be meant for
+	held  claim
+	again string // names all that it may be meant for
 }
 
 func (d doubt) String() string {
-	name, again := lists[d.List].name, d.topic.String()
+	name := lists[d.List].name
 	what, cure := fmt.Sprintf("the %s of interval %d", name, d.interval), "take them back"
 	switch d.key {
 	case filedClaimsKey:
@@ -30,13 +31,8 @@ func (d doubt) String() string {
 	case standingClaimsKey:
 		what, cure = "the "+name+" in region.json", "change them there"
 	}
-	if d.isGone {
-		again = d.other.String()
-	} else if d.other != d.topic {
-		again += ", and for " + d.other.String()
-	}
 	return fmt.Sprintf("%s are for %v, and nothing shows whether they were given before or after a change of meaning; "+
-		"%s, or give those figures anew for %s", what, d.topic, cure, again+d.further)
+		"%s, or give those figures anew for %s", what, d.topic, cure, d.again)
 }
 
 func isDoubted(s span) bool { return s.Standing == doubted }
@@ -58,15 +54,19 @@ func (c *contents) unsettled(by uint64, dormantToo bool) []doubt {
 		topic
 		side int
 	}
-	last, settled := map[figure]doubt{}, map[figure]uint64{}
+	last, settled := map[figure]doubt{}, map[figure]map[uint64]uint64{} // the highest rank, by answersBefore
 	see := func(key string, interval uint64, t topic, sides [2]bool, held claim) {
 		for side, stated := range sides {
 			switch f := (figure{t, side}); {
 			case !stated:
 			case held.Standing != doubted:
-				settled[f] = max(settled[f], rank(key, interval))
+				if settled[f] == nil {
+					settled[f] = map[uint64]uint64{}
+				}
+				before := held.answersBefore(c.course)
+				settled[f][before] = max(settled[f][before], rank(key, interval))
 			case interval >= last[f].interval:
-				last[f] = doubt{key, interval, t, topic{t.List, held.Or}, lists[t.List].noun == "branch" && !c.course.at(by).hasAll(t), held, ""}
+				last[f] = doubt{key, interval, t, held, ""}
 			}
 		}
 	}
@@ -84,17 +84,32 @@ func (c *contents) unsettled(by uint64, dormantToo bool) []doubt {
 	}
 	var open []doubt
 	for f, d := range last {
-		lacksAnswer := func(t topic) bool { return settled[figure{t, f.side}] <= rank(d.key, d.interval) }
-		// Nothing can be given for what the region no longer has, and nothing is bid for it.
-		isOpen := func(t topic) bool { return lacksAnswer(t) && c.course.at(by).hasAll(t) }
-		waits := d.isGone && d.held.Through != 0 && (lacksAnswer(d.other) || lacksAnswer(topic{d.List, [2]int{d.held.Through}}))
-		further := c.course.at(by).laterSuccessors(d.List, d.held)
-		if isOpen(d.topic) || isOpen(d.other) || slices.ContainsFunc(further, isOpen) || dormantToo && waits {
-			for _, t := range further {
-				if t != d.topic {
-					d.further += ", and for " + t.String()
+		lacksAnswer := func(t topic) bool {
+			toBeat := rank(d.key, d.interval)
+			if d.held.Through != 0 && t != d.topic { // a successor's row need not overrule anything
+				toBeat = rank(standingClaimsKey, d.interval)
+			}
+			for before, highest := range settled[figure{t, f.side}] {
+				if d.held.Since < before && highest > toBeat {
+					return false
 				}
 			}
+			return true
+		}
+		// Nothing can be given for what the region no longer has, and nothing is bid for it.
+		isOpen := func(t topic) bool { return lacksAnswer(t) && c.course.at(by).hasAll(t) }
+		isGone := func(t topic) bool { return lists[t.List].noun == "branch" && !c.course.at(by).hasAll(t) }
+		other := topic{d.List, d.held.Or}
+		waits := isGone(d.topic) && d.held.Through != 0 && (lacksAnswer(other) || lacksAnswer(topic{d.List, [2]int{d.held.Through}}))
+		meant := append([]topic{d.topic, other}, c.course.at(by).laterSuccessors(d.List, d.held)...)
+		if slices.ContainsFunc(meant, isOpen) || dormantToo && waits {
+			var names []string
+			for i, t := range meant {
+				if !isGone(t) && slices.Index(meant, t) == i {
+					names = append(names, t.String())
+				}
+			}
+			d.again = strings.Join(names, ", and for ")
 			open = append(open, d)
 		}
 	}
@@ -102,6 +117,18 @@ func (c *contents) unsettled(by uint64, dormantToo bool) []doubt {
 		return cmp.Or(a.compare(b.topic), cmp.Compare(rank(a.key, a.interval), rank(b.key, b.interval)))
 	})
 	return slices.Compact(open)
+}
+
+// answersBefore is an interval. An input with this claim answers only the doubts that arose before that, since it is
+// not for what has had its number from then on. A doubt that is not about successors has 0 for its own.
+func (c claim) answersBefore(along *course) uint64 {
+	switch {
+	case c.Standing == lapsed:
+		return max(c.Since, 1)
+	case c.Standing == early && c.Version <= along.at(0).version: // what it is for never came
+		return 1
+	}
+	return grid.MaxID
 }
 
 // sides says which of its two figures an entry states. Of those that can be doubted, only these two kinds may lack one.

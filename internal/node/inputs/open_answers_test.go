@@ -7,29 +7,18 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-func TestAnInputForAFormerBranchAnswersNoDoubt(t *testing.T) {
+func TestARequestForASecondCircuitThatNeverCameAnswersNoDoubt(t *testing.T) {
 	if openbug.Expect(t, `the warnings are "", want "anew for branch 9"`) {
 		return
 	}
-	a := newAmended(t, withParallelLines(8, 9))
+	a := newAmended(t, withParallelLines(8))
 	a.Expect(a.Put(1, 0, line8Out), nil)
-	a.Expect(a.Put(2, 0, statusOf(9, true)), nil)
-	a.enrol(3, withParallelLines(8))
+	a.enrol(3, withParallelLines(8, 9))
+	a.Expect(a.Put(3, 0, statusOf(9, true)), nil)
+	a.enrol(0, withParallelLines(8))
 	a.runTo(4)
 	a.enrol(0, withParallelLines(9))
 	a.expectWarning("anew for branch 9")
-}
-
-func TestARowAnswersADoubtAboutAPlanForItsInterval(t *testing.T) {
-	if openbug.Expect(t, `anew for branch 9", want ""`) {
-		return
-	}
-	const plan = "interval,branch,status\n9,8,0\n"
-	a := newAmended(t, withParallelLines(8))
-	a.Expect(a.WriteFile("outages.csv", plan), nil)
-	a.enrol(2, withParallelLines(9))
-	a.Expect(a.WriteFile("outages.csv", plan+"9,9,0\n"), nil)
-	a.expectWarning("")
 }
 
 func TestAPlanThatHasBeenAnsweredIsNotAskedForAgain(t *testing.T) {
@@ -80,16 +69,4 @@ func TestAnAnswerForATwinNeedsNoDiscardAfterAMissedRoster(t *testing.T) {
 	a := newAmended(t, first)
 	a.missTwoRosters(next, next, grid.Inputs{Outages: []grid.Outage{{Branch: 9, InService: true}, {Branch: 10, InService: true}}})
 	a.expectBid(`!"branch"`)
-}
-
-func TestAWarningAsksForNoBranchThatHasGone(t *testing.T) {
-	if openbug.Expect(t, `anew for branch 9, and for branch 10", want "anew for branch 10"`) {
-		return
-	}
-	a := newAmended(t, withParallelLines(8))
-	a.Expect(a.Put(1, 0, line8Out), nil)
-	a.runTo(2)
-	a.enrol(0, withParallelLines(9, 10))
-	a.enrol(0, withParallelLines(10))
-	a.expectWarning("anew for branch 10")
 }

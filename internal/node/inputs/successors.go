@@ -17,6 +17,7 @@ import (
 // A succession is the step from the branches that the vault had noted to the present ones, over any missed rosters.
 type succession struct {
 	noted, present *stage
+	stages         []*stage         // of the whole course
 	came, went     map[string][]int // by place, in order
 	open           []doubt          // that had no answer by then
 }
@@ -30,7 +31,7 @@ func placeOf(branch *meaning) string {
 
 // successionOf is for contents that have yet to be advanced along a course.
 func successionOf(c contents, along *course) succession {
-	s := succession{&stage{numbering: along.noted}, along.at(0), map[string][]int{}, map[string][]int{}, nil}
+	s := succession{&stage{numbering: along.noted, version: along.stages[0].version - 1}, along.at(0), along.stages, map[string][]int{}, map[string][]int{}, nil}
 	was, is := s.noted.numbering["branch"], s.present.numbering["branch"]
 	for _, id := range slices.Sorted(maps.Keys(is)) {
 		lacksIt := func(st *stage) bool { return st.missed && st.of(subject{"branch", id}) == nil }
@@ -124,6 +125,7 @@ func (c *contents) doubtSuccessions(earlier contents, along *course, file *grid.
 			idleThrough[t] = min(idleThrough[t], lastIdle(all, *file.Branch(id), s.present.from))
 		}
 	}
+	asked := map[topic][]uint64{} // by successor, the intervals of the other branches' inputs that are doubted for it
 	for _, key := range keys {
 		held := earlier.claims(key)
 		c.reclaim(key, func(e entry, is claim) claim {
@@ -134,7 +136,12 @@ func (c *contents) doubtSuccessions(earlier contents, along *course, file *grid.
 			case lists[e.List].name == "flows":
 				return claim{For: of}.lapsingAt(s.present)
 			case e.interval > idleThrough[e.topic]:
-				return claim{Standing: doubted, For: of, Or: [2]int{slices.Min(ids)}, Through: slices.Max(ids)}
+				for _, id := range ids {
+					if t := (topic{e.List, [2]int{id}}); t != e.topic {
+						asked[t] = append(asked[t], e.interval)
+					}
+				}
+				return s.doubtFor(was, slices.Min(ids), slices.Max(ids))
 			case slices.Contains(ids, e.IDs[0]):
 				return claim{}
 			default:
@@ -142,6 +149,36 @@ func (c *contents) doubtSuccessions(earlier contents, along *course, file *grid.
 			}
 		})
 	}
+	for _, intervals := range asked {
+		slices.Sort(intervals)
+	}
+	for _, key := range keys {
+		held := earlier.claims(key)
+		c.reclaim(key, func(e entry, is claim) claim {
+			if is.Standing == counts && s.wouldPassForAnAnswer(key, e, held.of(e.topic, e.interval), asked[e.topic]) {
+				return s.doubtFor(s.present.of(e.subjects()[0]), e.IDs[0], e.IDs[0])
+			}
+			return is
+		})
+	}
+}
+
+func (s succession) doubtFor(was *meaning, first, last int) claim {
+	return claim{Standing: doubted, For: [2]*meaning{was}, Since: s.present.from, Or: [2]int{first}, Through: last}
+}
+
+// wouldPassForAnAnswer reports whether an input is from a successor's earlier life, and would keep the doubt about
+// one of some sorted intervals from ever being seen. It is then doubted too, however little it changes.
+func (s succession) wouldPassForAnAnswer(key string, e entry, held claim, asked []uint64) bool {
+	if len(asked) == 0 || !slices.Contains(s.came[placeOf(s.present.of(e.subjects()[0]))], e.IDs[0]) {
+		return false
+	}
+	_, sameInterval := slices.BinarySearch(asked, e.interval)
+	if held.Standing == early { // an answer, unless it is a row for an amendment that another has replaced
+		isItsOwn := func(st *stage) bool { return st.version == held.Version }
+		return sameInterval && key == filedClaimsKey && !slices.ContainsFunc(s.stages, isItsOwn)
+	}
+	return sameInterval || asked[0] < e.interval && e.interval <= s.present.from
 }
 
 // retireAnswered has the requests up to an interval go with their branch, which may come back, if its successors
