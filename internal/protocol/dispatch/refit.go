@@ -168,7 +168,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 		return part, f, nil
 	}
 	x, err := interior.Thaw(b.Signed)
-	r := &refit{Fixed: x, now: g.now, enrolled: new(interior.Fixed)}
+	r := &refit{Fixed: x, now: g.now, enrolled: new(interior.Fixed), earlier: g.earlier(kept.Region, b)}
 	if err == nil && needs.Key {
 		r.enrolled, r.units, err = g.now.OpenEnrolled(kept.Region, b.Key)
 	}
@@ -185,10 +185,9 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	anew := g.enrolsAnew(kept.Region)
 	r.takeEquipment(g.then, anew)
 	if anew {
-		earlier := g.earlier(kept.Region, b)
-		r.TakeChanges(earlier, r.enrolled)
-		r.TakeInterfaceChanges(earlier, r.enrolled)
-		r.takeOutsideLinks(earlier, b.Signed, &kept.Outputs)
+		r.TakeChanges(r.earlier, r.enrolled)
+		r.TakeInterfaceChanges(r.earlier, r.enrolled)
+		r.takeOutsideLinks(r.earlier, b.Signed, &kept.Outputs)
 	}
 	r.takeSecurity(g.then.Settings.Market.Contingencies)
 	setPointsMW := kept.Outputs.SetPointsMW()
@@ -245,6 +244,7 @@ type refit struct {
 	now *pool.Roster
 
 	enrolled *interior.Fixed            // empty if there is none, or it is not needed
+	earlier  *interior.Fixed            // see Holding.earlier
 	units    map[int]interior.FixedUnit // the enrolled ones, by generator
 
 	tookLinks bool // see takeOutsideLinks
@@ -289,18 +289,21 @@ func (r *refit) takeEquipment(then *pool.Roster, anew bool) {
 	})
 	for i, signed := range lines {
 		if l := filed[signed.ID]; anew && l != nil && (l.From != signed.From || l.To != signed.To) {
-			lines[i] = r.enrolled.WithInputs(*l, &signed) // as when a new bus is cut into it
+			lines[i] = r.enrolled.WithInputs(*l, &signed, r.earlier) // as when a new bus is cut into it
 		}
 	}
-	for _, l := range r.enrolled.Equipment.Lines {
-		if !Subset([]int{l.ID}, had.Lines) {
-			lines = append(lines, r.enrolled.WithInputs(l, own.Branch(l.ID))) // it may have been a tie
+	for _, l := range slices.Concat(r.enrolled.Equipment.Lines, r.enrolled.Out) {
+		if Subset([]int{l.ID}, had.Lines) {
+			continue
+		}
+		if held := r.enrolled.WithInputs(l, own.Branch(l.ID), r.earlier); l.InService || held.InService { // it may have been a tie
+			lines = append(lines, held)
 		}
 	}
 	slices.SortFunc(lines, func(a, b grid.Branch) int { return a.ID - b.ID })
 	var ties []grid.Tie
 	for _, tie := range has.Ties {
-		ties = append(ties, r.tie(tie))
+		ties = append(ties, r.tie(tie, had.Lines))
 	}
 	own.Lines, own.Ties = lines, ties
 	for i, l := range own.Links {
@@ -309,13 +312,16 @@ func (r *refit) takeEquipment(then *pool.Roster, anew bool) {
 }
 
 // tie gives one of the roster's the status and ratings that the region signed, or else those that it enrolled.
-func (r *refit) tie(t pool.Tie) grid.Tie {
+func (r *refit) tie(t pool.Tie, hadLines []int) grid.Tie {
 	said := r.Equipment.Branch(t.Branch)
 	if said == nil || said.From != t.From || said.To != t.To {
 		signed := said
 		said, r.Supplies[t.Branch] = r.enrolled.Equipment.Branch(t.Branch), r.enrolled.Supplies[t.Branch]
 		if said != nil {
-			said = new(r.enrolled.WithInputs(*said, signed))
+			said = new(r.enrolled.WithInputs(*said, signed, r.earlier))
+			if signed == nil && Subset([]int{t.Branch}, hadLines) { // a signed stand-in leaves out its open lines
+				said.InService = false
+			}
 		}
 	}
 	b := *cmp.Or(said, &grid.Branch{ID: t.Branch, From: t.From, To: t.To})
@@ -409,6 +415,8 @@ func (r *refit) freeze() (*model.Frozen, error) {
 	limits := slices.Concat(r.Equipment.Interfaces, r.enrolled.Equipment.Interfaces)
 	slices.SortStableFunc(limits, func(a, b grid.LimitedInterface) int { return a.ID - b.ID })
 	r.Equipment.Interfaces = slices.CompactFunc(limits, func(a, b grid.LimitedInterface) bool { return a.ID == b.ID })
-	r.Equipment = *r.Equipment.WithInterfaces(r.now.LimitableBy(r.Equipment.ID))
+	mapped := r.now.LimitableBy(r.Equipment.ID)
+	r.Equipment = *r.Equipment.WithInterfaces(mapped)
+	r.LiftOpenAngleLimits(mapped)
 	return r.Freeze(r.now.Settings.Market.Contingencies)
 }

@@ -114,6 +114,19 @@ func newLine(from, to int) func(*grid.Region) {
 	}
 }
 
+// uneven gives line 6 angle limits.
+func uneven(lowMW, highMW grid.Bound) func(*grid.Region) {
+	return func(r *grid.Region) {
+		r.Interfaces = []grid.LimitedInterface{{Interface: grid.Interface{ID: 1_000_000_006, Branches: []int{6}}, MinMW: lowMW, MaxMW: highMW}}
+	}
+}
+
+func sum(lowMW, highMW grid.Bound, branches ...int) func(*grid.Region) {
+	return func(r *grid.Region) {
+		r.Interfaces = []grid.LimitedInterface{{Interface: grid.Interface{ID: 1, Branches: branches}, MinMW: lowMW, MaxMW: highMW}}
+	}
+}
+
 func TestAHeldBranchWithOtherEndsKeepsItsInputsIfItIsTheSameBranch(t *testing.T) {
 	const open = -1
 	for name, c := range map[string]struct {
@@ -121,23 +134,28 @@ func TestAHeldBranchWithOtherEndsKeepsItsInputsIfItIsTheSameBranch(t *testing.T)
 		branch int
 		wantMW float64
 	}{
-		"an open tie is turned":        {rebuilding{input: out(12), next: ends(12, 3, 14)}, 12, open},
-		"a derated tie is turned":      {rebuilding{input: rated(12, 20), next: ends(12, 3, 14)}, 12, 20},
-		"an open tie lands elsewhere":  {rebuilding{first: called(12, "A"), input: out(12), next: ends(12, 14, 7)}, 12, open},
-		"an uprated line is turned":    {rebuilding{input: rated(6, 950), next: ends(6, 10, 6)}, 6, 950},
-		"a named line moves":           {rebuilding{first: called(6, "A"), input: rated(6, 950), next: ends(6, 2, 14)}, 6, 950},
-		"its file rerates it too":      {rebuilding{next: all(ends(6, 10, 6), rated(6, 950))}, 6, 950},
-		"its file has it open":         {rebuilding{first: all(newLine(6, 10), out(6)), input: closed(6), next: ends(6, 10, 6)}, 6, 900},
-		"a derated one may have moved": {rebuilding{input: rated(6, 20), next: ends(6, 2, 10)}, 6, 20},
-		"an uprated one may have":      {rebuilding{input: rated(6, 950), next: ends(6, 2, 10)}, 6, 900},
-		"an open one may have":         {rebuilding{input: out(12), next: ends(12, 14, 7)}, 12, open},
-		"two files came between":       {rebuilding{input: rated(6, 20), next: ends(6, 10, 6), twice: true}, 6, 20},
-		"another has its number":       {rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 2, 10), called(6, "B"))}, 6, 900},
-		"another has an open one's":    {rebuilding{first: all(newLine(6, 10), called(6, "A")), input: out(6), next: all(ends(6, 2, 10), called(6, "B"))}, 6, 900},
-		"another has its name":         {rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 10, 6), called(11, "A"))}, 6, 900},
-		"another has its place":        {rebuilding{input: rated(6, 20), next: all(ends(6, 2, 10), newLine(6, 10))}, 6, 900},
-		"it keeps no end":              {rebuilding{first: newLine(6, 10), input: out(6), next: ends(6, 2, 14)}, 6, 900},
-		"nor after two files":          {rebuilding{input: rated(6, 20), next: ends(6, 2, 14), twice: true}, 6, 900},
+		"an open tie is turned":            {rebuilding{input: out(12), next: ends(12, 3, 14)}, 12, open},
+		"a derated tie is turned":          {rebuilding{input: rated(12, 20), next: ends(12, 3, 14)}, 12, 20},
+		"an open tie lands elsewhere":      {rebuilding{first: called(12, "A"), input: out(12), next: ends(12, 14, 7)}, 12, open},
+		"an uprated line is turned":        {rebuilding{input: rated(6, 950), next: ends(6, 10, 6)}, 6, 950},
+		"a named line moves":               {rebuilding{first: called(6, "A"), input: rated(6, 950), next: ends(6, 2, 14)}, 6, 950},
+		"its file rerates it too":          {rebuilding{next: all(ends(6, 10, 6), rated(6, 950))}, 6, 950},
+		"its file has it open":             {rebuilding{first: all(newLine(6, 10), out(6)), input: closed(6), next: ends(6, 10, 6)}, 6, 900},
+		"a derated one may have moved":     {rebuilding{input: rated(6, 20), next: ends(6, 2, 10)}, 6, 20},
+		"an uprated one may have":          {rebuilding{input: rated(6, 950), next: ends(6, 2, 10)}, 6, 900},
+		"an open one may have":             {rebuilding{input: out(12), next: ends(12, 14, 7)}, 12, open},
+		"two files came between":           {rebuilding{input: rated(6, 20), next: ends(6, 10, 6), twice: true}, 6, 20},
+		"closed, and turned two files ago": {rebuilding{first: out(6), input: closed(6), next: all(ends(6, 10, 6), newLine(2, 10)), twice: true}, 6, 900},
+		"uprated, and turned then":         {rebuilding{input: rated(6, 950), next: all(ends(6, 10, 6), newLine(2, 10)), twice: true}, 6, 950},
+		"turned and derated then":          {rebuilding{next: all(ends(6, 10, 6), rated(6, 20)), twice: true}, 6, 20},
+		"and with a new line":              {rebuilding{next: all(ends(6, 10, 6), rated(6, 20), newLine(2, 10)), twice: true}, 6, 20},
+		"it can no longer be closed":       {rebuilding{first: all(newLine(6, 10), out(6)), input: closed(6), next: func(r *grid.Region) { r.Branch(6).MWPerRad = 1e-10 }}, 6, open},
+		"another has its number":           {rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 2, 10), called(6, "B"))}, 6, 900},
+		"another has an open one's":        {rebuilding{first: all(newLine(6, 10), called(6, "A")), input: out(6), next: all(ends(6, 2, 10), called(6, "B"))}, 6, 900},
+		"another has its name":             {rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 10, 6), called(11, "A"))}, 6, 900},
+		"another has its place":            {rebuilding{input: rated(6, 20), next: all(ends(6, 2, 10), newLine(6, 10))}, 6, 900},
+		"it keeps no end":                  {rebuilding{first: newLine(6, 10), input: out(6), next: ends(6, 2, 14)}, 6, 900},
+		"nor after two files":              {rebuilding{input: rated(6, 20), next: ends(6, 2, 14), twice: true}, 6, 900},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := pooltest.Regions(4, 4)[1]
@@ -180,14 +198,12 @@ func TestANewFileRaisesNoRatingThatAHeldRegionGaveByAnInput(t *testing.T) {
 }
 
 func TestAHeldLineHasAnUnevenAngleLimitJustWhileItIsClosed(t *testing.T) {
-	uneven := func(lowMW, highMW grid.Bound) func(*grid.Region) {
-		return func(r *grid.Region) {
-			r.Interfaces = []grid.LimitedInterface{{Interface: grid.Interface{ID: 1_000_000_006, Branches: []int{6}}, MinMW: lowMW, MaxMW: highMW}}
-		}
-	}
 	first := all(newLine(6, 10), uneven(-50, 60))
 	if f := (rebuilding{first: first, input: out(6), next: uneven(5, 70)}).heldRegion(t).Interfaces[0]; !f.Equal(f.Unlimited()) {
 		t.Errorf("an open line has %+v", f)
+	}
+	if f := (rebuilding{first: all(first, out(6)), next: uneven(5, 70)}).heldRegion(t).Interfaces[0]; !f.Equal(f.Unlimited()) {
+		t.Errorf("a line that is open in the files has %+v", f)
 	}
 	if f := (rebuilding{first: all(first, out(6)), input: closed(6), next: uneven(-50, 70)}).heldRegion(t).Interfaces[0]; f.MinMW != -50 {
 		t.Errorf("a closed line has %+v", f)
@@ -217,11 +233,6 @@ func TestAHeldLineKeepsItsRatingUnderAnotherNumber(t *testing.T) {
 }
 
 func TestAHeldInterfaceHasItsNewFilesLimitsAndTheInputsThatOutlastThat(t *testing.T) {
-	sum := func(lowMW, highMW grid.Bound, branches ...int) func(*grid.Region) {
-		return func(r *grid.Region) {
-			r.Interfaces = []grid.LimitedInterface{{Interface: grid.Interface{ID: 1, Branches: branches}, MinMW: lowMW, MaxMW: highMW}}
-		}
-	}
 	none, first := grid.NoBound(), sum(-500, 20, 6)
 	for name, c := range map[string]struct {
 		rebuilding
@@ -229,22 +240,128 @@ func TestAHeldInterfaceHasItsNewFilesLimitsAndTheInputsThatOutlastThat(t *testin
 	}{
 		"reversed":                     {rebuilding{next: sum(-20, 500, -6)}, [2]grid.Bound{-20, 500}},
 		"another sum":                  {rebuilding{input: sum(-5, 5, 6), next: sum(-500, 20, 11)}, [2]grid.Bound{-500, 20}},
-		"new limits":                   {rebuilding{next: sum(-600, 30, 6)}, [2]grid.Bound{-600, 30}},
+		"new limits":                   {rebuilding{next: sum(-400, 10, 6)}, [2]grid.Bound{-400, 10}},
+		"new limits that cross":        {rebuilding{next: sum(30, 40, 6)}, [2]grid.Bound{30, 40}},
+		"new limits, two files ago":    {rebuilding{next: all(newLine(2, 10), sum(-400, 10, 6)), twice: true}, [2]grid.Bound{-400, 10}},
+		"an input has one old limit":   {rebuilding{input: sum(-100, 20, 6), next: sum(-500, 500, 6)}, [2]grid.Bound{-100, 20}},
+		"an input has both":            {rebuilding{input: first, next: sum(-600, 30, 6)}, [2]grid.Bound{-500, 20}},
+		"it has an earlier file's":     {rebuilding{input: first, next: all(newLine(2, 10), sum(-600, 30, 6)), twice: true}, [2]grid.Bound{-500, 20}},
 		"enlarged":                     {rebuilding{input: sum(-600, 20, 6), next: sum(-500, 10, 6, 11)}, [2]grid.Bound{-600, 10}},
 		"dropped":                      {rebuilding{input: sum(-5, 5, 6), next: func(r *grid.Region) { r.Interfaces = nil }}, [2]grid.Bound{-none, none}},
 		"turned with its sign":         {rebuilding{input: sum(-600, 30, 6), next: all(ends(6, 10, 6), sum(-500, 20, -6))}, [2]grid.Bound{-600, 30}},
 		"other equipment changes":      {rebuilding{input: sum(-600, 30, 6), next: newLine(2, 10)}, [2]grid.Bound{-600, 30}},
 		"tighter inputs":               {rebuilding{input: sum(-5, 5, 6), next: sum(-600, 30, 6)}, [2]grid.Bound{-5, 5}},
 		"looser inputs":                {rebuilding{input: sum(-600, 30, 6), next: sum(-400, 10, 6)}, [2]grid.Bound{-400, 10}},
-		"an input crosses it":          {rebuilding{input: sum(-500, 5, 6), next: sum(10, 20, 6)}, [2]grid.Bound{10, 20}},
+		"an input crosses it":          {rebuilding{input: sum(-500, 5, 6), next: sum(10, 20, 6)}, [2]grid.Bound{-500, 5}},
 		"reversed, two files ago":      {rebuilding{next: sum(-20, 500, -6), twice: true}, [2]grid.Bound{-20, 20}},
 		"replaced, two files ago":      {rebuilding{next: sum(-600, 10, 11), twice: true}, [2]grid.Bound{-500, 10}},
-		"and with other new equipment": {rebuilding{next: all(newLine(2, 10), sum(-20, 500, -6)), twice: true}, [2]grid.Bound{-20, 500}},
+		"and with other new equipment": {rebuilding{next: all(newLine(2, 10), sum(-20, 500, -6)), twice: true}, [2]grid.Bound{-20, 20}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.first = first
 			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
 				t.Errorf("it is held as %+v", f)
+			}
+		})
+	}
+}
+
+func TestAHeldLineThatWasOpenSomewhereHasItsNewFilesAngleLimits(t *testing.T) {
+	for name, c := range map[string]struct {
+		rebuilding
+		want [2]grid.Bound
+	}{
+		"turned":             {rebuilding{input: closed(6), next: all(ends(6, 10, 6), uneven(-60, 50))}, [2]grid.Bound{-60, 50}},
+		"tighter":            {rebuilding{input: closed(6), next: uneven(-50, 30)}, [2]grid.Bound{-50, 30}},
+		"wider":              {rebuilding{input: closed(6), next: uneven(-50, 70)}, [2]grid.Bound{-50, 70}},
+		"closed by the file": {rebuilding{next: closed(6)}, [2]grid.Bound{-50, 60}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.first = all(newLine(6, 10), uneven(-50, 60), out(6))
+			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
+				t.Errorf("it is held as %+v", f)
+			}
+		})
+	}
+}
+
+func TestAnUndispatchedRegionsOpenLineHasNoAngleLimit(t *testing.T) {
+	regions := pooltest.Regions(4, 4)
+	all(newLine(6, 10), uneven(5, 60), out(6))(regions[1])
+	p := pooltest.NewOn(regions, grid.Market{Penalties: grid.DefaultMarket().Penalties, Interfaces: []grid.Interface{regions[1].Interfaces[0].Interface}})
+	key := p.EnrolStandIn(2)
+	held, err := dispatch.EnrolledUnder(p.Pool.Current(), 2, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f := held.Ratings.Interfaces[0]; !f.Equal(f.Unlimited()) {
+		t.Errorf("it is held as %+v", f)
+	}
+}
+
+// reEnded refits region 2 after branch 200 has gone from its own bus 10 to region 3's bus 3, or back. It reports whether that is held closed.
+func reEnded(t *testing.T, toTie, filedClosed, signedClosed bool) bool {
+	t.Helper()
+	files := func(tie, closed bool) []*grid.Region {
+		regions := pooltest.Regions(4, 4)
+		b := grid.Branch{ID: 200, From: 2, To: 10, InService: closed, MWPerRad: 800, LimitMW: 900}
+		if own, far := regions[1], regions[2]; tie {
+			b.To = 3
+			own.Ties, far.Ties = append(own.Ties, grid.Tie{Branch: b, Neighbour: 3}), append(far.Ties, grid.Tie{Branch: b, Neighbour: 2})
+		} else {
+			own.Lines = append(own.Lines, b)
+		}
+		called(200, "A")(regions[1])
+		return regions
+	}
+	before := files(!toTie, filedClosed)
+	p := pooltest.NewOn(files(!toTie, filedClosed), grid.Market{Penalties: grid.DefaultMarket().Penalties})
+	basis := &dispatch.Basis{EarlierKey: p.EnrolStandIn(2)}
+	copy(p.Regions, files(!toTie, signedClosed))
+	last := p.Open().Save()
+	basis.Signed = p.StandIns(last)[1]
+	copy(p.Regions, files(toTie, filedClosed))
+	basis.Key = p.EnrolStandInsAfter(map[int]*grid.Region{2: before[1], 3: before[2]})[2]
+	g, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{2})
+	_, f, err := g.Refit(last.Parts[1], basis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pooltest.Expect(t, "opening it", pooltest.ErrorOf(dispatch.OpenStandIn(p.Pool.Current(), 2, f)), "")
+	x, _ := interior.Thaw(f)
+	b := x.Equipment.Branch(200)
+	return b != nil && b.InService
+}
+
+func TestAHeldLineThatBecomesATieKeepsItsStatusAndSoDoesATieThatBecomesALine(t *testing.T) {
+	for i := range 8 {
+		toTie, filed, signed := i&1 != 0, i&2 != 0, i&4 != 0
+		if held := reEnded(t, toTie, filed, signed); held != signed {
+			t.Errorf("becoming a tie: %v, closed in the files: %v, as signed: %v, as held: %v", toTie, filed, signed, held)
+		}
+	}
+}
+
+func TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures(t *testing.T) {
+	rating := func(r *grid.Region) float64 { return r.Branch(6).LimitMW }
+	limit := func(r *grid.Region) float64 { return float64(r.Interfaces[0].MaxMW) }
+	for name, c := range map[string]struct {
+		rebuilding
+		figure func(*grid.Region) float64
+		wantMW float64
+	}{
+		"a file lifts a limit":         {rebuilding{first: sum(-500, 20, 6), next: sum(-500, 30, 6)}, limit, 30},
+		"it was lowered two files ago": {rebuilding{first: sum(-500, 20, 6), next: sum(-500, 10, 6), twice: true}, limit, 10},
+		"so was a rating":              {rebuilding{next: rated(6, 20), twice: true}, rating, 20},
+		"a rating was raised then":     {rebuilding{next: rated(6, 950), twice: true}, rating, 950},
+		"an input repeats a rating":    {rebuilding{input: rated(6, 900), next: rated(6, 950)}, rating, 900},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if openbug.Expect(t, "it is held at") {
+				return
+			}
+			if mw := c.figure(c.heldRegion(t)); mw != c.wantMW {
+				t.Errorf("it is held at %g MW", mw)
 			}
 		})
 	}

@@ -123,7 +123,7 @@ func (x *Fixed) TakeChanges(earlier, enrolled *Fixed) {
 		}
 	}
 	for _, l := range own.Lines {
-		if newer := renewed(l); newer.InService {
+		if newer := renewed(l); newer.InService && newer.Validate() == nil { // the file may have figures that only an open line can
 			lines = append(lines, newer)
 		} else {
 			x.Open = append(x.Open, model.Ends{From: l.From, To: l.To})

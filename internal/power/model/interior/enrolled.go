@@ -57,8 +57,13 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 	for i := range data.Gens {
 		e.Units = append(e.Units, FixedUnit{CapacityMW: capacityMW(&data.Gens[i])})
 	}
-	loopFlow := data.LoopFlow()
+	loopFlow, file := data.LoopFlow(), data
 	data = data.Under(market, nil)
+	for i, f := range data.Interfaces {
+		if filed, _ := interfaceIn(file, f.ID); f.IsAngleLimit() { // Under has lifted those of open branches
+			data.Interfaces[i].MinMW, data.Interfaces[i].MaxMW = filed.MinMW, filed.MaxMW
+		}
+	}
 	n, err := NewWithin(data, OrdinaryWork(len(data.Lines)))
 	if err != nil {
 		return nil, err

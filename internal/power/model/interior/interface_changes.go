@@ -62,57 +62,54 @@ func haveNoCommonTerm(a, b grid.LimitedInterface) bool {
 	return len(a.Branches) > 0 && len(b.Branches) > 0 && !slices.ContainsFunc(a.Branches, shared)
 }
 
-// angleLimited is the branch for whose angle limits some version of an interface stands, or 0.
-func angleLimited(versions ...grid.LimitedInterface) int {
-	if i := slices.IndexFunc(versions, grid.LimitedInterface.IsAngleLimit); i >= 0 {
-		return versions[i].Branches[0]
-	}
-	return 0
-}
-
-// TakeInterfaceChanges follows TakeChanges, for the limits of interfaces. A signed limit that an earlier file had is no input,
-// and takes the new file's. Any other stays, unless the new file has changed that limit too, or has another sum
-// and does not say why. The tighter then holds.
+// TakeInterfaceChanges follows TakeChanges, for the limits of interfaces. Any signed limit may be an input, so it stays.
+// The tighter holds if the new file has changed that limit, or has another sum and does not say why.
+// Signed limits that a former file had give way only if they cross the new ones, or stand for angle limits, which follow their branch.
 func (x *Fixed) TakeInterfaceChanges(earlier, enrolled *Fixed) {
 	x.Equipment.Interfaces = slices.Clone(x.Equipment.Interfaces)
 	for i, signed := range x.Equipment.Interfaces {
 		is, _ := interfaceIn(&enrolled.Equipment, signed.ID)
-		if limited := angleLimited(signed, is); limited != 0 { // an open branch has no angle limit, so a stand-in gives none
-			if b := x.Equipment.Branch(limited); b == nil || !b.InService {
-				x.Equipment.Interfaces[i] = signed.Unlimited()
-				continue
-			}
-			if b := enrolled.Equipment.Branch(limited); b == nil || !b.InService {
-				continue
-			}
-		}
+		angle := signed.IsAngleLimit() || is.IsAngleLimit()
 		f, change := signed, InterfaceChange{Was: is}
 		inDoubt := haveNoCommonTerm(signed, is)
 		if at := slices.IndexFunc(enrolled.Redrawn, func(c InterfaceChange) bool { return c.Was.ID == signed.ID }); at >= 0 {
 			change, inDoubt = enrolled.Redrawn[at], false
 		}
-		if inDoubt || change.Was.MinMW != is.MinMW {
-			f.MinMW = max(f.MinMW, is.MinMW)
-		}
-		if inDoubt || change.Was.MaxMW != is.MaxMW {
-			f.MaxMW = min(f.MaxMW, is.MaxMW)
-		}
-		filed := []grid.LimitedInterface{change.Was}
+		inDoubt = inDoubt || angle // the branch may have been open, and then nothing was signed
+		filed, asFiled := []grid.LimitedInterface{change.Was}, false
 		if len(earlier.Buses) > 0 {
 			was, _ := interfaceIn(&earlier.Equipment, signed.ID)
 			filed = append(filed, was)
 		}
 		for _, was := range filed {
-			if signed.MinMW == was.MinMW {
-				f.MinMW = is.MinMW
+			if inDoubt || was.MinMW != is.MinMW {
+				f.MinMW = max(f.MinMW, is.MinMW)
 			}
-			if signed.MaxMW == was.MaxMW {
-				f.MaxMW = is.MaxMW
+			if inDoubt || was.MaxMW != is.MaxMW {
+				f.MaxMW = min(f.MaxMW, is.MaxMW)
 			}
+			asFiled = asFiled || signed.MinMW == was.MinMW && signed.MaxMW == was.MaxMW
 		}
-		if change.Replaced || f.MinMW > f.MaxMW {
+		switch cross := f.MinMW > f.MaxMW; {
+		case change.Replaced, asFiled && (cross || angle):
 			f.MinMW, f.MaxMW = is.MinMW, is.MaxMW
+		case cross:
+			f = signed
 		}
 		x.Equipment.Interfaces[i] = f
+	}
+}
+
+// LiftOpenAngleLimits takes the angle limits off open branches. An enrolled stand-in has them, since an input may close one.
+// Its sums leave out its open lines, so only the pool's map shows which they are. x must have its own list of interfaces.
+func (x *Fixed) LiftOpenAngleLimits(mapped []grid.Interface) {
+	for _, m := range mapped {
+		if !m.IsAngleLimit() {
+			continue
+		}
+		b, i := x.Equipment.Branch(m.Branches[0]), slices.IndexFunc(x.Equipment.Interfaces, func(f grid.LimitedInterface) bool { return f.ID == m.ID })
+		if i >= 0 && (b == nil || !b.InService) {
+			x.Equipment.Interfaces[i] = x.Equipment.Interfaces[i].Unlimited()
+		}
 	}
 }

@@ -79,12 +79,14 @@ func moveOf(old, now landmarks, was, is *grid.Branch) move {
 // WithInputs gives a branch of an enrolled stand-in the status and ratings that were signed for its number between
 // other ends, if any were. TakeChanges must follow, since the file may change those, or have replaced the branch.
 // If nothing says whether it is the same one, it is closed only if both have it so, and has the lower ratings.
-func (x *Fixed) WithInputs(filed grid.Branch, signed *grid.Branch) grid.Branch {
+// One that is only turned round needs no mark if there is an earlier stand-in, from which TakeChanges tells what were inputs.
+func (x *Fixed) WithInputs(filed grid.Branch, signed *grid.Branch, earlier *Fixed) grid.Branch {
 	if signed == nil {
 		return filed
 	}
 	closed, rating := signed.InService, model.RatingOf(signed)
-	if !slices.ContainsFunc(x.Changes, func(c BranchChange) bool { return c.Branch == filed.ID && c.Moved }) {
+	turned := placeOf(signed) == placeOf(&filed) && len(earlier.Buses) > 0
+	if !turned && !slices.ContainsFunc(x.Changes, func(c BranchChange) bool { return c.Branch == filed.ID && c.Moved }) {
 		if !shareAnEnd(signed, &filed) {
 			return filed
 		}
