@@ -21,6 +21,16 @@ The stand-in also has the last file's value of each limit that changes. A signed
 
 **Cost.** 24 bytes for each branch whose limits change. If an input is above the file's changed rating, the region is held on the file's, though its agent would bid the input.
 
+## Three more, from a second test on real pools
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A line that was out became a tie, and carried 99 MW. A tie that inputs had closed became a line, and was held open. | Stand-ins keep open lines apart or leave them out, and the refit did not look for them. | A former line that the signed stand-in lacks stays open. A former tie is also sought among the enrolled open lines. |
+| A line that an input had closed or uprated lost that, when one file turned it round and a second followed. | Only the newest file's changes are marked. | Its ends show that it is only turned. That counts if there is an earlier stand-in, to tell its inputs by. |
+| Intervals were refused when a file gave a reactance of 1e12 to an open line that an input had closed. | Only an open line may have that, and the refit put it on a closed one. | The line is held open. |
+
+**Tests.** `TestAHeldLineThatBecomesATieKeepsItsStatusAndSoDoesATieThatBecomesALine`, and more cases in the first test above.
+
 ## Still open
 
 A branch that gets another number counts as new, and has the file's figures. An agent that is present has a row under its name follow it, and sits out over any other input.

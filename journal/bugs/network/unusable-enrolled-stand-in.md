@@ -2,6 +2,7 @@
 
 **How it shows.** A newcomer drafts its own admission, encrypts rubbish in place of its stand-in, and stays away. Every interval is refused, with its name, until it answers or the pool removes it.
 A member could also enrol lines that cannot be held beside those that it has signed, or tune a loop in a pool that allows capacitors under no pledge.
+By reading, the bound on compensation does not see a capacitor that is open in the file and closed by an input. That has not been tried.
 
 **Found by.** Whoever built [enrolled stand-ins](../../decisions/enrolled-stand-ins.md), by asking what a liar could do with them.
 
