@@ -50,3 +50,12 @@ The model still allows one outcome: the region must bid, with exactly wind's fig
 Of seeds 9900400 to 9900499, the old model fails only that one, and the new one none.
 The exception copies a rule of the store's (`afterStaying`), so the model is no independent judge of that rule. Four mutants of it were tried, and the new tests fail each.
 Two let the offer count, and the seed fails those too. Only the new tests, and not that seed, see the offer lapse, or wait though its very amendment has held.
+
+## The undone rebuild
+
+`TestAnOutageIsNotLostInSilenceWhenARebuildIsUndone` wanted the old outage bid unasked. Since 56a3460d it wants a warning, a sit-out, and the outage once that is answered.
+
+**Checked by someone else.** The old test demanded a guess: "8 out, 9 in service, 8 back" may also be one line that was repaired. The new one is as strict against a silent loss, and fails without `retireAnswered` or the doubt on the way back.
+Its last check only echoes its own answer, so the warning and the sit-out are what it shows.
+
+dc85d943 changed this test and `TestADoubtNamesEveryParallelLineThatAnOutageMayBeFor`. Another reader found both stricter: the old ones pass on that commit, and the new ones fail on its parent.

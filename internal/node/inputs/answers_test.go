@@ -121,3 +121,13 @@ func TestAWarningAsksForNoBranchThatHasGone(t *testing.T) {
 	a.enrol(0, withParallelLines(10))
 	a.expectWarning("anew for branch 10")
 }
+
+func TestAnInputForAFormerBranchAnswersNoDoubtAboutARequest(t *testing.T) {
+	a := newAmended(t, withParallelLines(8, 9))
+	a.Expect(a.Put(1, 0, line8Out), nil)
+	a.Expect(a.Put(2, 0, statusOf(9, true)), nil)
+	a.enrol(3, withParallelLines(8))
+	a.runTo(4)
+	a.enrol(0, withParallelLines(9))
+	a.expectWarning("anew for branch 9")
+}
