@@ -70,3 +70,81 @@ func TestAnAnswerForATwinNeedsNoDiscardAfterAMissedRoster(t *testing.T) {
 	a.missTwoRosters(next, next, grid.Inputs{Outages: []grid.Outage{{Branch: 9, InService: true}, {Branch: 10, InService: true}}})
 	a.expectBid(`!"branch"`)
 }
+
+func TestAnInputForACircuitThatCameAndWentUnseenAnswersNoDoubt(t *testing.T) {
+	if openbug.Expect(t, `the warnings are "", want "anew for branch 9"`) {
+		return
+	}
+	for _, how := range []string{"rows", "requests"} {
+		t.Run(how, func(t *testing.T) {
+			a := newAmended(t, withParallelLines(8))
+			a.enrol(2, withParallelLines(8, 9))
+			if how == "rows" {
+				a.Expect(a.WriteFile("outages.csv", "interval,branch,status\n2,8,0\n2,9,1\n"), nil)
+			} else {
+				a.Expect(a.Put(1, 0, line8Out), nil)
+				a.Expect(a.Put(2, 0, statusOf(9, true)), nil)
+			}
+			a.enrol(3, withParallelLines(8))
+			a.enrol(4, withParallelLines(9))
+			a.Dispatch(1)
+			a.Flush()
+			a.open = 4
+			a.Passed(3, 1)
+			a.follow()
+			a.expectWarning("anew for branch 9")
+			a.Expect(a.Put(4, 0, statusOf(9, false)), nil)
+			a.expectWarning("")
+			a.expectBid(`"branch":9`)
+		})
+	}
+}
+
+func TestAFormerBranchsOtherRatingIsNotAskedFor(t *testing.T) {
+	if openbug.Expect(t, `anew for branch 9", want ""`) {
+		return
+	}
+	a := newAmended(t, withParallelLines(8, 9))
+	a.Expect(a.Put(1, 0, ratingOf(8, 45)), nil)
+	asFiled := withParallelLines(9).Branch(9).EmergencyMW
+	a.Expect(a.Put(2, 0, grid.Inputs{Ratings: []grid.Rating{{Branch: 9, RateC: &asFiled}}}), nil)
+	a.enrol(3, withParallelLines(8))
+	a.runTo(4)
+	a.enrol(0, withParallelLines(9))
+	a.Expect(a.Put(4, 0, ratingOf(9, 45)), nil)
+	a.expectWarning("")
+}
+
+func TestARowForAPostponedRebuildCountsOnceTheOldRowHasGone(t *testing.T) {
+	if openbug.Expect(t, `anew for branch 9", want ""`) {
+		return
+	}
+	const head = "interval,branch,status\n"
+	a := newAmended(t, withParallelLines(8))
+	a.Expect(a.WriteFile("outages.csv", head+"9,8,0\n"), nil)
+	a.enrol(2, withParallelLines(9))
+	a.Expect(a.WriteFile("outages.csv", head+"9,8,0\n9,9,0\n"), nil)
+	a.enrol(0, withParallelLines(8))
+	a.enrol(3, withParallelLines(9))
+	a.runTo(4)
+	for range 2 { // once more, to confirm that a row has gone
+		a.Expect(a.WriteFile("outages.csv", head+"9,9,0\n"), nil)
+	}
+	a.expectWarning("")
+}
+
+func TestAnAnsweredRowIsNotAskedForWhenItsNumberGoesToAStranger(t *testing.T) {
+	if openbug.Expect(t, `anew for branch 9, and for branch 10", want ""`) {
+		return
+	}
+	const rows = "interval,branch,status\n1,9,0\n"
+	a := newAmended(t, withParallelLines(9))
+	a.Expect(a.WriteFile("outages.csv", rows), nil)
+	a.enrol(2, withParallelLines(10))
+	a.Expect(a.WriteFile("outages.csv", rows+"2,10,0\n"), nil)
+	a.runTo(3)
+	next := withStranger9(withParallelLines())
+	next.Lines = append(next.Lines, *withParallelLines(10).Branch(10))
+	a.enrol(0, next)
+	a.expectWarning("")
+}

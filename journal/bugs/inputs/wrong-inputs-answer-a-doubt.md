@@ -10,7 +10,7 @@
 | A row planned an outage of 8, which became 9. A row for 9 in the same interval did not end the warning, and the pool stopped. | An answer had to rank above the doubted input. A row has the same rank as another, and a lower one than a request. | Any input for a successor answers for its own interval. | `TestARowAnswersADoubtAboutAPlanForItsInterval` |
 | A warning asked for a number that the region no longer had. Files with a row for it were rejected. | The warning named the first successor even if that had gone. | It names only branches that the region has. | `TestAWarningAsksForNoBranchThatHasGone` |
 
-**Cost.** A warning may name the successor's old input as well. One answer settles both. A row for the plan's own interval is still no answer if its amendment is replaced by another, since it may have been meant for a second circuit. A request then is one.
+**Cost.** A warning may name the successor's old input as well. One answer settles both, if they state the same figures. A row for the plan's own interval is still no answer if its amendment is replaced by another, since it may have been meant for a second circuit. A request then is one.
 
 ## Still open
 
@@ -24,3 +24,14 @@ Each test is expected to fail. Only the first gives a wrong dispatch, and it has
 | Of two like ties, 8 gives way to 10, and the warning asks for 9 too. With that answer, the region must discard all inputs if its agent misses that roster and the next, or if the change is undone. | A shift of twins is put on the present stage, after the missed one. Any input that counts on a shifted number is misread. | The shift was moved to the first missed stage, and the test still failed. Nothing shows in which roster it came, so that would also be a guess. | `TestAnAnswerForATwinNeedsNoDiscardAfterAMissedRoster` |
 
 The last three came with [the one rule](renumbered-branch-lost-its-outage.md#one-rule-for-all-of-them) for rebuilt branches. To undo that would bring back four wrong dispatches.
+
+## Found after those fixes
+
+A second test on real processes found these. Each test is expected to fail. All but the last came with the fixes above. The first gives a wrong dispatch. The others are warned of, and stop a small pool if both ends of a tie sit out.
+
+| how it shows | cause | what was tried | test |
+| --- | --- | --- | --- |
+| A second circuit, 9, comes, with rows that have 8 out and 9 in service. 9 is removed, and 8 becomes 9. An agent that is down across all three puts 24 MW on the tie that is out, unwarned. One that stays up asks. | `wouldPassForAnAnswer` takes an early input for an answer if its roster came, though a later missed one lacks its branch. | Nothing yet. | `TestAnInputForACircuitThatCameAndWentUnseenAnswersNoDoubt` |
+| 8 gets only `rate_a`, and then 9 only `rate_c`. 9 is removed, and 8 becomes 9. `rate_a` for 9 does not end the warning, which does not say that it wants `rate_c`. | `wouldPassForAnAnswer` goes by topic, but `unsettled` by topic and figure. | Nothing was built. | `TestAFormerBranchsOtherRatingIsNotAskedFor` |
+| A row plans an outage of 8, and one for 9 answers. The rebuild is undone and scheduled again. 9's row stays in doubt even when 8's has been removed. To write it again says nothing, so it takes a request. | `wouldPassForAnAnswer` gives 9's row a doubt of its own, which outlives the input that it was raised for. | Nothing was built. | `TestARowForAPostponedRebuildCountsOnceTheOldRowHasGone` |
+| A row has a tie out, which gets another number, and a row answers. The doubt is open again when a tie between other buses gets the old number. | `retireAnswered` retires only requests, and `unsettled` asks whether the region has a number, not where. | Nothing was built. | `TestAnAnsweredRowIsNotAskedForWhenItsNumberGoesToAStranger` |
