@@ -131,3 +131,52 @@ func TestAnInputForAFormerBranchAnswersNoDoubtAboutARequest(t *testing.T) {
 	a.enrol(0, withParallelLines(9))
 	a.expectWarning("anew for branch 9")
 }
+
+// afterAMissedCircuit had line 8 out, and a second circuit, 9, in service. That was removed, and 8 became 9 in interval 4.
+// The agent is down until a later interval, or that one, and each has a roster.
+func afterAMissedCircuit(t *testing.T, inFile bool, back uint64) *amended {
+	a := newAmended(t, withParallelLines(8))
+	a.enrol(2, withParallelLines(8, 9))
+	if inFile {
+		a.Expect(a.WriteFile("outages.csv", "interval,branch,status\n2,8,0\n2,9,1\n"), nil)
+	} else {
+		a.Expect(a.Put(1, 0, line8Out), nil)
+		a.Expect(a.Put(2, 0, statusOf(9, true)), nil)
+	}
+	a.enrol(3, withParallelLines(8))
+	for from := uint64(4); from <= back; from++ {
+		a.enrol(from, withParallelLines(9))
+	}
+	a.Dispatch(1)
+	a.Flush()
+	a.open = back
+	a.Passed(back-1, 1)
+	a.follow()
+	return a
+}
+
+func TestAnInputForACircuitThatCameAndWentUnseenAnswersNoDoubt(t *testing.T) {
+	for _, inFile := range []bool{true, false} {
+		a := afterAMissedCircuit(t, inFile, 4)
+		a.expectWarning("anew for branch 9")
+		a.Expect(a.Put(4, 0, statusOf(9, false)), nil)
+		a.expectWarning("")
+		a.expectBid(`"branch":9`)
+	}
+}
+
+func TestAnAnswerHoldsThoughItsBranchWasAwayInAMissedRoster(t *testing.T) {
+	a := newAmended(t, withParallelLines(8))
+	a.enrol(2, withParallelLines(9))
+	a.Expect(a.Put(1, 0, line8Out), nil)
+	a.Expect(a.Put(2, 0, statusOf(9, false)), nil)
+	a.enrol(3, withParallelLines())
+	a.enrol(4, withParallelLines(9))
+	a.Dispatch(1)
+	a.Flush()
+	a.open = 4
+	a.Passed(3, 1)
+	a.follow()
+	a.expectWarning("")
+	a.expectBid(`"branch":9`)
+}

@@ -71,35 +71,6 @@ func TestAnAnswerForATwinNeedsNoDiscardAfterAMissedRoster(t *testing.T) {
 	a.expectBid(`!"branch"`)
 }
 
-func TestAnInputForACircuitThatCameAndWentUnseenAnswersNoDoubt(t *testing.T) {
-	if openbug.Expect(t, `the warnings are "", want "anew for branch 9"`) {
-		return
-	}
-	for _, how := range []string{"rows", "requests"} {
-		t.Run(how, func(t *testing.T) {
-			a := newAmended(t, withParallelLines(8))
-			a.enrol(2, withParallelLines(8, 9))
-			if how == "rows" {
-				a.Expect(a.WriteFile("outages.csv", "interval,branch,status\n2,8,0\n2,9,1\n"), nil)
-			} else {
-				a.Expect(a.Put(1, 0, line8Out), nil)
-				a.Expect(a.Put(2, 0, statusOf(9, true)), nil)
-			}
-			a.enrol(3, withParallelLines(8))
-			a.enrol(4, withParallelLines(9))
-			a.Dispatch(1)
-			a.Flush()
-			a.open = 4
-			a.Passed(3, 1)
-			a.follow()
-			a.expectWarning("anew for branch 9")
-			a.Expect(a.Put(4, 0, statusOf(9, false)), nil)
-			a.expectWarning("")
-			a.expectBid(`"branch":9`)
-		})
-	}
-}
-
 func TestAFormerBranchsOtherRatingIsNotAskedFor(t *testing.T) {
 	if openbug.Expect(t, `anew for branch 9", want ""`) {
 		return
@@ -147,4 +118,11 @@ func TestAnAnsweredRowIsNotAskedForWhenItsNumberGoesToAStranger(t *testing.T) {
 	next.Lines = append(next.Lines, *withParallelLines(10).Branch(10))
 	a.enrol(0, next)
 	a.expectWarning("")
+}
+
+func TestAMissedCircuitsInputAnswersNoDoubtThoughTheRebuildIsMissedToo(t *testing.T) {
+	if openbug.Expect(t, `the warnings are "", want "anew for branch 9"`) {
+		return
+	}
+	afterAMissedCircuit(t, true, 5).expectWarning("anew for branch 9")
 }

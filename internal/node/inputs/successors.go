@@ -174,11 +174,24 @@ func (s succession) wouldPassForAnAnswer(key string, e entry, held claim, asked 
 		return false
 	}
 	_, sameInterval := slices.BinarySearch(asked, e.interval)
-	if held.Standing == early { // an answer, unless it is a row for an amendment that another has replaced
+	if held.Standing == early && !s.cameAndWentUnseen(e, held) { // an answer, unless it is a row for an amendment that another has replaced
 		isItsOwn := func(st *stage) bool { return st.version == held.Version }
 		return sameInterval && key == filedClaimsKey && !slices.ContainsFunc(s.stages, isItsOwn)
 	}
 	return sameInterval || asked[0] < e.interval && e.interval <= s.present.from
+}
+
+// cameAndWentUnseen reports whether an early input was for a missed roster, and the last of those had all that has
+// gone from its place, and none of the successors. An agent that stayed up would then have taken this very step.
+func (s succession) cameAndWentUnseen(e entry, held claim) bool {
+	missed := s.stages[:slices.Index(s.stages, s.present)]
+	if !slices.ContainsFunc(missed, func(st *stage) bool { return st.version == held.Version }) {
+		return false
+	}
+	place := placeOf(s.present.of(e.subjects()[0]))
+	had := func(id int) bool { return missed[len(missed)-1].of(subject{"branch", id}) != nil }
+	lacked := func(id int) bool { return !had(id) }
+	return s.went[place] != nil && !slices.ContainsFunc(s.went[place], lacked) && !slices.ContainsFunc(s.came[place], had)
 }
 
 // retireAnswered has the requests up to an interval go with their branch, which may come back, if its successors

@@ -27,11 +27,11 @@ The last three came with [the one rule](renumbered-branch-lost-its-outage.md#one
 
 ## Found after those fixes
 
-A second test on real processes found these. Each test is expected to fail. All but the last came with the fixes above. The first gives a wrong dispatch. The others are warned of, and stop a small pool if both ends of a tie sit out.
+A second test on real processes found these. Each test in the last column is expected to fail. All but the last came with the fixes above. The first is mended in part, and what is left of it gives a wrong dispatch. The others are warned of, and stop a small pool if both ends of a tie sit out.
 
 | how it shows | cause | what was tried | test |
 | --- | --- | --- | --- |
-| A second circuit, 9, comes, with rows that have 8 out and 9 in service. 9 is removed, and 8 becomes 9. An agent that is down across all three puts 24 MW on the tie that is out, unwarned. One that stays up asks. | `wouldPassForAnAnswer` takes an early input for an answer if its roster came, though a later missed one lacks its branch. | Nothing yet. | `TestAnInputForACircuitThatCameAndWentUnseenAnswersNoDoubt` |
+| A second circuit, 9, comes, with rows that have 8 out and 9 in service. 9 is removed, and 8 becomes 9. An agent that is down across all three put 24 MW on the tie that is out, unwarned. One that stays up asks. | `wouldPassForAnAnswer` takes an early input for an answer if its roster came, though a later missed one lacks its branch. | Mended if the whole rebuild comes with the roster that the agent returns to: it then asks (`TestAnInputForACircuitThatCameAndWentUnseenAnswersNoDoubt`). Still open if it misses the rebuild's roster too. A search of all missed rosters was left out: they have no buses or ratings, so by reading it could ask where an agent that stayed up would not. | `TestAMissedCircuitsInputAnswersNoDoubtThoughTheRebuildIsMissedToo` |
 | 8 gets only `rate_a`, and then 9 only `rate_c`. 9 is removed, and 8 becomes 9. `rate_a` for 9 does not end the warning, which does not say that it wants `rate_c`. | `wouldPassForAnAnswer` goes by topic, but `unsettled` by topic and figure. | Nothing was built. | `TestAFormerBranchsOtherRatingIsNotAskedFor` |
 | A row plans an outage of 8, and one for 9 answers. The rebuild is undone and scheduled again. 9's row stays in doubt even when 8's has been removed. To write it again says nothing, so it takes a request. | `wouldPassForAnAnswer` gives 9's row a doubt of its own, which outlives the input that it was raised for. | Nothing was built. | `TestARowForAPostponedRebuildCountsOnceTheOldRowHasGone` |
 | A row has a tie out, which gets another number, and a row answers. The doubt is open again when a tie between other buses gets the old number. | `retireAnswered` retires only requests, and `unsettled` asks whether the region has a number, not where. | Nothing was built. | `TestAnAnsweredRowIsNotAskedForWhenItsNumberGoesToAStranger` |
