@@ -39,3 +39,16 @@ The fourth now demands what the old test forbade, and also near resonance, thoug
 | `TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut` | Its liar no longer failed the solve. It now does so with no outage, and the demands are the same. |
 | `TestATunedLineCannotHaveANeighbourLeftOutForSwitching` | No design could pass it at exact resonance. `TestARegionWhoseSwitchingLeavesNoPowerFlowIsHeldOnlyWhileThatLasts` holds the pool to the bound. |
 | The simulator's referee | A scenario may name one outage that must be conceded. Only `TestAMagnifiedOutageThatCannotBePricedHasNobodyLeftOut` does. |
+
+## With the limits that may be inputs
+
+bea8ba90 changed three cases of `TestAHeldInterfaceHasItsNewFilesLimitsAndTheInputsThatOutlastThat`. A second reader compared them. **Two are less strict, and one demands the opposite.** The first file has [-500, 20] in each.
+
+| case | it demanded | it demands | where the old demand is |
+| --- | --- | --- | --- |
+| new limits | that a file's [-600, 30] hold | that a file's [-400, 10] hold | Kept for the upper limit, in "a file lifts a limit" of `TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures`. Nothing was left for the lower. |
+| and with other new equipment | [-20, 500], for a sum that was reversed two files ago | [-20, 20] | It was not kept. The test now demands a figure that is too tight, and must change with the cure. |
+| an input crosses it | the file's [10, 20] | the input's [-500, 5] | Rightly dropped: an agent that is present bids the input, and the old demand let power past it. |
+
+The first two old demands are now word for word in `TestAHeldInterfaceHasTheWiderLimitsOfItsNewFile`, which is expected to fail.
+The README's "a new file lifts no limit of an interface" is true of both. It leaves out that angle limits, another sum's limits and limits that cross do follow the file, which [the protocol](../../docs/protocol.md#an-amendment-while-a-region-is-absent) says.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -77,6 +78,31 @@ func TestATieOnAnInterfaceIsTurnedRoundOnlyWithItsSign(t *testing.T) {
 	}
 	p.SetMarket(mapped(tie.Branch))
 	now := p.Pool.Newest()
+	a := turning(p, tie)
+	checks := Checks{AllowRefusals: true}
+	pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would be turned round")
+	a.Settings = new(now.Settings)
+	a.Settings.Market = mapped(-tie.Branch)
+	must(0, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)))
+}
+
+// A file that turns a tie round turns its angle limits too, so their interface must keep its sign.
+func TestATieWithUnevenAngleLimitsIsTurnedRoundUnderItsOwnSign(t *testing.T) {
+	if openbug.Expect(t, "would be turned round") {
+		return
+	}
+	p := pooltest.New(4, 2)
+	tie := p.Pool.Newest().Agents[0].Territory.Ties[0]
+	p.SetMarket(grid.Market{Interfaces: []grid.Interface{{ID: 1_000_000_000 + tie.Branch, Branches: []int{tie.Branch}}}})
+	now := p.Pool.Newest()
+	if err := (&Checks{AllowRefusals: true}).checkSlips(p.Pool, turning(p, tie), now.Settings.Opening(10)); err != nil {
+		t.Error(err)
+	}
+}
+
+// turning enrols both ends of one of the first region's ties with that the other way round.
+func turning(p *pooltest.Pool, tie pool.Tie) *pool.Amendment {
+	now := p.Pool.Newest()
 	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: "a new case"}
 	for _, end := range []int{now.Agents[0].Party.ID, tie.Neighbour} {
 		m := *now.Member(pool.Agent(end))
@@ -85,9 +111,5 @@ func TestATieOnAnInterfaceIsTurnedRoundOnlyWithItsSign(t *testing.T) {
 		turned.From, turned.To = tie.To, tie.From
 		a.Enrol = append(a.Enrol, pool.Enrol(p.Pool.Founding.Name, m, p.Secret(m.Party)))
 	}
-	checks := Checks{AllowRefusals: true}
-	pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would be turned round")
-	a.Settings = new(now.Settings)
-	a.Settings.Market = mapped(-tie.Branch)
-	must(0, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)))
+	return a
 }

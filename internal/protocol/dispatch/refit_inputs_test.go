@@ -366,3 +366,33 @@ func TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeldRegionKeepsAnInputThatWidensItsAngleLimits(t *testing.T) {
+	if openbug.Expect(t, "it is held as") {
+		return
+	}
+	c := rebuilding{first: uneven(-50, 60), input: uneven(-500, 500), next: newLine(2, 10)}
+	if f := c.heldRegion(t).Interfaces[0]; f.MinMW != -500 || f.MaxMW != 500 {
+		t.Errorf("it is held as %+v", f)
+	}
+}
+
+func TestAHeldInterfaceHasTheWiderLimitsOfItsNewFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		rebuilding
+		want [2]grid.Bound
+	}{
+		"new limits": {rebuilding{next: sum(-600, 30, 6)}, [2]grid.Bound{-600, 30}},
+		"reversed two files ago, with other new equipment": {rebuilding{next: all(newLine(2, 10), sum(-20, 500, -6)), twice: true}, [2]grid.Bound{-20, 500}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if openbug.Expect(t, "it is held as") {
+				return
+			}
+			c.first = sum(-500, 20, 6)
+			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
+				t.Errorf("it is held as %+v", f)
+			}
+		})
+	}
+}

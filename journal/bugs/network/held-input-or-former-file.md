@@ -18,4 +18,4 @@ In an upgraded pool, a rating that went from 30 to 50 to 900 MW was held at 30, 
 **What was tried.** Taking a signed limit of an interface for the file's, if a former file had it, cured the first case. It also [let 98 MW past an input of 30](held-interface-kept-old-limits.md#what-the-first-fix-broke), and was taken out.
 Ratings still make that guess: without it, no uprating would reach a held region. The cure is for a signed stand-in to mark its inputs. That changes what every agent signs, and has not been built.
 
-**Test.** `TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures` is expected to fail in each case.
+**Test.** `TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures` is expected to fail in each case. So is `TestAHeldInterfaceHasTheWiderLimitsOfItsNewFile`, for the first.
