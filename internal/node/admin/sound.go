@@ -93,7 +93,6 @@ func checkReserveNumbers(p *pool.Pool, next *pool.Roster) error {
 }
 
 // checkTurnedTies refuses to turn a tie round under an interface that keeps its sign for it, and so would be reversed.
-// Angle limits are turned in the file along with their tie, so their interface must keep its sign.
 func checkTurnedTies(now, next *pool.Roster) error {
 	ties, turned := map[int]pool.Tie{}, map[int]bool{}
 	for _, m := range now.Agents {
@@ -111,11 +110,7 @@ func checkTurnedTies(now, next *pool.Roster) error {
 	for _, was := range now.Settings.Market.Interfaces {
 		for _, is := range next.Settings.Market.Interfaces {
 			for _, signed := range is.Branches {
-				branch, reversed := max(signed, -signed), slices.Contains(was.Branches, signed)
-				if was.IsAngleLimit() {
-					reversed = slices.Contains(was.Branches, -signed)
-				}
-				if is.ID == was.ID && turned[branch] && reversed {
+				if branch := max(signed, -signed); is.ID == was.ID && turned[branch] && slices.Contains(was.Branches, signed) {
 					return fmt.Errorf("tie %d would be turned round, and interface %d would then count its flow the wrong way: "+
 						"give that --interface again in this amendment, with %d in place of %d", branch, is.ID, -signed, signed)
 				}

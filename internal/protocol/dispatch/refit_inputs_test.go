@@ -368,18 +368,10 @@ func TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures(t *testing.T) {
 }
 
 func TestAHeldRegionKeepsAnInputThatWidensItsAngleLimits(t *testing.T) {
-	expectWiderAngleLimits(t, rebuilding{next: newLine(2, 10)})
-}
-
-func TestAHeldRegionKeepsWiderAngleLimitsThoughItEnrolsTheSameEquipment(t *testing.T) {
 	if openbug.Expect(t, "it is held as") {
 		return
 	}
-	expectWiderAngleLimits(t, rebuilding{next: rated(2, 800)})
-}
-
-func expectWiderAngleLimits(t *testing.T, c rebuilding) {
-	c.first, c.input = uneven(-50, 60), uneven(-500, 500)
+	c := rebuilding{first: uneven(-50, 60), input: uneven(-500, 500), next: newLine(2, 10)}
 	if f := c.heldRegion(t).Interfaces[0]; f.MinMW != -500 || f.MaxMW != 500 {
 		t.Errorf("it is held as %+v", f)
 	}

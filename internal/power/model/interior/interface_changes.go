@@ -75,8 +75,7 @@ func (x *Fixed) TakeInterfaceChanges(earlier, enrolled *Fixed) {
 		if at := slices.IndexFunc(enrolled.Redrawn, func(c InterfaceChange) bool { return c.Was.ID == signed.ID }); at >= 0 {
 			change, inDoubt = enrolled.Redrawn[at], false
 		}
-		// No angle limit is signed for an open branch, and only the earlier stand-in shows that no file has changed one.
-		inDoubt = inDoubt || angle && (signed.Equal(signed.Unlimited()) || len(earlier.Buses) == 0)
+		inDoubt = inDoubt || angle // the branch may have been open, and then nothing was signed
 		filed, asFiled := []grid.LimitedInterface{change.Was}, false
 		if len(earlier.Buses) > 0 {
 			was, _ := interfaceIn(&earlier.Equipment, signed.ID)
