@@ -19,3 +19,6 @@ In an upgraded pool, a rating that went from 30 to 50 to 900 MW was held at 30, 
 Ratings still make that guess: without it, no uprating would reach a held region. The cure is for a signed stand-in to mark its inputs. That changes what every agent signs, and has not been built.
 
 **Test.** `TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures` is expected to fail in each case. So is `TestAHeldInterfaceHasTheWiderLimitsOfItsNewFile`, for the first.
+
+**Seen on real pools, and not traced.** If only the region's share of an interface is redrawn, its agent sits out, and the held region drops the input's limit, where 42341437 kept one.
+If an angle limit is dropped and restored while its region is absent, the region is held too tight, and its widening input is ignored. Neither has a test.
