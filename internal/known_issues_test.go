@@ -32,22 +32,25 @@ func testsOfOpenBugs(t *testing.T) (names []string) {
 	return names
 }
 
-func TestReadmeListsEveryOpenBugAndNoOther(t *testing.T) {
-	readme, err := os.ReadFile("../README.md")
+func readText(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed, open := testName.FindAllString(section, -1), testsOfOpenBugs(t)
+	return string(text)
+}
+
+func TestKnownIssuesListEveryOpenBugAndNoOther(t *testing.T) {
+	listed, open := testName.FindAllString(readText(t, "../docs/known-issues.md"), -1), testsOfOpenBugs(t)
 	for _, name := range open {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s is expected to fail, but the README's known issues do not name it", name)
+			t.Errorf("%s is expected to fail, but docs/known-issues.md does not name it", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(open, name) {
-			t.Errorf("the README's known issues name %s, but no such test is expected to fail", name)
+			t.Errorf("docs/known-issues.md names %s, but no such test is expected to fail", name)
 		}
 	}
 }
