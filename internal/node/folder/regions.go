@@ -44,7 +44,7 @@ func (v *RegionVersion) Digest() pool.Hash { return sha256.Sum256(v.Text) }
 // Fits reports whether the version has the equipment of an enrolment.
 func (v *RegionVersion) Fits(m *pool.Member) bool {
 	territory := pool.TerritoryOf(v.Region)
-	return territory.Equal(&m.Territory) && v.Region.OutsideModel() == m.OutsideModel
+	return territory.Equal(&m.Territory) && v.Region.OutsideModel() == m.OutsideModel && pool.RegisterOf(v.Region) == m.Register
 }
 
 // RegionVersions reads those in RegionsDir, newest first. It returns all that it can, with any error.

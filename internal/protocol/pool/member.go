@@ -21,6 +21,7 @@ type Member struct {
 	Territory    Territory   `json:"territory,omitzero"`
 	Names        grid.Names  `json:"names,omitzero"`          // of its equipment
 	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
+	Register     Hash        `json:"register,omitzero"`       // see RegisterOf
 	Gateways     Gateways    `json:"gateways,omitzero"`
 	Pledge       *Pledge     `json:"pledge,omitempty"`
 	Keys         Keys        `json:"keys"`
@@ -71,6 +72,15 @@ func TerritoryOf(r *grid.Region) Territory {
 		t.Links = append(t.Links, l.LinkOutline)
 	}
 	return t
+}
+
+// RegisterOf is the digest by which an enrolment names one network model of a region. A territory cannot: it does
+// not show where a line ends. It is zero for a region's first file, which has no salt to keep that from being guessed.
+func RegisterOf(r *grid.Region) Hash {
+	if r.Register.Edition == "" {
+		return Hash{}
+	}
+	return r.Identity()
 }
 
 func outline(t grid.Tie) Tie { return Tie{t.ID, t.From, t.To, t.Neighbour, t.MWPerRad, t.ShiftMW} }
@@ -148,7 +158,7 @@ func (m *Member) checkShape() error {
 		return err
 	}
 	if m.Party.IsReplica() {
-		if m.Address == "" || !t.Equal(&Territory{}) || m.OutsideModel != "" {
+		if m.Address == "" || !t.Equal(&Territory{}) || m.OutsideModel != "" || !m.Register.IsZero() {
 			return errors.New("a replica needs an address, and has no territory")
 		}
 		return m.checkNames()
@@ -209,8 +219,14 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
 	hasVault, hasLinks, hasGateways := m.Vault != nil, len(m.Territory.Links) > 0, len(m.Gateways.Loads) > 0
-	hasPledge := m.Pledge != nil
-	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways, &hasPledge)
+	hasPledge, hasRegister := m.Pledge != nil, !m.Register.IsZero()
+	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways, &hasPledge, &hasRegister)
+	if hasRegister {
+		m.Register.Code(c)
+		if m.Register.IsZero() {
+			c.Fail("an empty digest of the register is not left out")
+		}
+	}
 	if hasVault {
 		wire.Ref(c, &m.Vault)
 	}

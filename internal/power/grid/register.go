@@ -1,0 +1,226 @@
+package grid
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// A Kind of equipment has numbers of its own.
+type Kind int
+
+// The kinds that a register lists. Lines and ties are both branches.
+const (
+	BusKind Kind = iota
+	GenKind
+	BranchKind
+	LinkKind
+)
+
+// Kinds lists them all.
+var Kinds = [...]Kind{BusKind, GenKind, BranchKind, LinkKind}
+
+func (k Kind) String() string { return [...]string{"bus", "generator", "branch", "link"}[k] }
+
+// A Register is what a region's file remembers of its equipment from one network model to the next.
+//
+// A number stands for one piece of equipment for good, and a branch or a link keeps its first direction.
+// So nothing that holds a number need ever ask what it meant. Only package register writes a Register.
+// A piece has an Entry only if there is more to say than the file's lists and names do, so a first file needs none.
+type Register struct {
+	// Edition is random, and tells this model from every other. It also salts the digest in the enrolment.
+	Edition string `json:"edition,omitempty"`
+	// Follows is the SHA-256, in hex, of the region.json that this file was compared with.
+	// If that has been edited since, nobody has checked that the edit lasts.
+	Follows string `json:"follows,omitempty"`
+	// FeedsUse is set once a case has numbered some equipment otherwise than the register does.
+	FeedsUse FeedsUse `json:"feeds_use,omitempty"`
+
+	Buses    Entries `json:"buses,omitempty"`
+	Gens     Entries `json:"generators,omitempty"`
+	Branches Entries `json:"branches,omitempty"`
+	Links    Entries `json:"links,omitempty"`
+}
+
+// FeedsUse says how an operator's control systems point to equipment.
+type FeedsUse string
+
+const (
+	// FeedsUseNumbers says that they keep to the register's numbers, whatever rows a case has.
+	FeedsUseNumbers FeedsUse = "numbers"
+	// FeedsUseKeys says that they give names. A bare number of a generator or a branch may then be the row
+	// of a newer case, so a new input must not have one.
+	FeedsUseKeys FeedsUse = "keys"
+)
+
+// Entries are those of one kind, ascending by ID.
+type Entries []Entry
+
+// An Entry is the register's record of one piece of equipment.
+type Entry struct {
+	ID int `json:"id"`
+	// Keys are the names that it has had, oldest first, but for the one in the file's Names. Inputs may use any.
+	Keys []string `json:"keys,omitempty"`
+	// MRID is the lasting identifier that its owner's model gives it, if any. Inputs may use that too.
+	MRID string `json:"mrid,omitempty"`
+	// InputsFrom is the first interval whose inputs count for it. Earlier ones date from before it came back.
+	InputsFrom uint64 `json:"inputs_from,omitempty"`
+	// Added marks a bus that a later model has brought. In a region that is fed its loads, it has none until it is
+	// given one: the file's figure may be part of what the feed still sends for the bus that it was split from.
+	Added bool `json:"added,omitempty"`
+	// Derated marks a generator whose pmax a later model has lowered. No offer takes it above the file's.
+	Derated bool `json:"derated,omitempty"`
+	// InCase is how the last case had it, if not as the file does. It serves only to match the next case.
+	InCase InCase `json:"in_case,omitzero"`
+	// Retired is set while the file does not list it.
+	Retired *Retired `json:"retired,omitempty"`
+}
+
+// InCase is how a case numbers and names a piece of equipment.
+type InCase struct {
+	Number int    `json:"number,omitempty"`
+	Name   string `json:"name,omitempty"`
+}
+
+// Retired is how a piece of equipment was last listed, so that it is known if it comes back.
+type Retired struct {
+	At      []int  `json:"at,omitempty"` // a generator's bus, or the From and To of a branch or a link
+	Figures string `json:"figures,omitempty"`
+}
+
+func (e Entry) number() int { return e.ID }
+
+// Of returns the entries of one kind.
+func (g *Register) Of(k Kind) *Entries {
+	return [...]*Entries{&g.Buses, &g.Gens, &g.Branches, &g.Links}[k]
+}
+
+// Entry returns a piece's record. That is blank, but for its ID, if the register has none.
+func (g *Register) Entry(k Kind, id int) Entry {
+	return *cmp.Or(find(*g.Of(k), id), &Entry{ID: id})
+}
+
+// Of returns the names of one kind. Links have none.
+func (n *Names) Of(k Kind) *NameList {
+	return [...]*NameList{&n.Buses, &n.Gens, &n.Branches, new(NameList)}[k]
+}
+
+// Has reports whether the region lists a piece of equipment.
+func (r *Region) Has(k Kind, id int) bool {
+	switch k {
+	case BusKind:
+		return r.hasBus(id)
+	case GenKind:
+		return find(r.Gens, id) != nil
+	case BranchKind:
+		return r.HasBranch(id)
+	}
+	return r.InputLink(id) != nil
+}
+
+// Counts reports whether an input for a piece of equipment, which holds from an interval, counts under this file.
+func (r *Region) Counts(k Kind, id int, interval uint64) bool {
+	return r.Has(k, id) && interval >= r.Register.Entry(k, id).InputsFrom
+}
+
+// IsRetired reports whether the region has had a piece of equipment that it no longer lists.
+func (r *Region) IsRetired(k Kind, id int) bool { return r.Register.Entry(k, id).Retired != nil }
+
+// NameOf returns the name of a piece of equipment, or the last that a retired one had, or "".
+func (r *Region) NameOf(k Kind, id int) string {
+	name, e := r.Names.Of(k).Of(id), r.Register.Entry(k, id)
+	if name == "" && len(e.Keys) > 0 {
+		return e.Keys[len(e.Keys)-1]
+	}
+	return name
+}
+
+// Label is how a message speaks of a piece of equipment, as in: generator 5 “Harbour”.
+func (r *Region) Label(k Kind, id int) string {
+	if name := r.NameOf(k, id); name != "" {
+		return fmt.Sprintf("%s %d “%s”", k, id, name)
+	}
+	return fmt.Sprint(k, " ", id)
+}
+
+// Directory finds equipment, retired or not, by any key that it has had.
+// A key that two pieces have had finds neither, so no row of an old file can pass from one to the other.
+func (r *Region) Directory() *Directory {
+	var all Names
+	for _, k := range []Kind{BusKind, GenKind, BranchKind} {
+		keys := slices.Clone(*r.Names.Of(k))
+		for _, e := range *r.Register.Of(k) {
+			for _, key := range append([]string{e.MRID}, e.Keys...) {
+				keys = append(keys, Name{e.ID, key})
+			}
+		}
+		keys.Sort()
+		*all.Of(k) = keys
+	}
+	return all.Directory()
+}
+
+// A Place says where a piece of equipment is: a bus nowhere, a generator at one bus, and the rest from one to another.
+type Place struct {
+	ID int
+	At [2]int
+}
+
+// Places lists the equipment of one kind, ascending.
+func (r *Region) Places(k Kind) (all []Place) {
+	switch k {
+	case BusKind:
+		for _, b := range r.Buses {
+			all = append(all, Place{ID: b.ID})
+		}
+	case GenKind:
+		for _, g := range r.Gens {
+			all = append(all, Place{g.ID, [2]int{g.Bus}})
+		}
+	case BranchKind:
+		r.eachBranch(func(b *Branch) { all = append(all, Place{b.ID, [2]int{b.From, b.To}}) })
+	case LinkKind:
+		for _, l := range r.Links {
+			all = append(all, Place{l.ID, l.Buses()})
+		}
+		for _, l := range r.OutsideLinks {
+			all = append(all, Place{l.ID, l.Buses()})
+		}
+	}
+	slices.SortFunc(all, func(a, b Place) int { return a.ID - b.ID })
+	return all
+}
+
+// Identity is a digest of what the file's numbers stand for: its equipment, the places and keys of that, and its
+// register. Two files with the same one differ only in their figures, which an operator may edit.
+func (r *Region) Identity() [sha256.Size]byte {
+	register := r.Register
+	register.Follows = ""
+	parts := []any{"tieline register 1", r.ID, register, r.Names}
+	for _, k := range Kinds {
+		parts = append(parts, r.Places(k))
+	}
+	text, _ := json.Marshal(parts) // it has only whole numbers and text
+	return sha256.Sum256(text)
+}
+
+// CheckRegister sees that a valid region's register is in order, and agrees with its lists.
+func (r *Region) CheckRegister() error {
+	if use := r.Register.FeedsUse; use != "" && use != FeedsUseNumbers && use != FeedsUseKeys {
+		return fmt.Errorf("the register's feeds_use is %.20q, but must be %q or %q", use, FeedsUseNumbers, FeedsUseKeys)
+	}
+	for _, k := range Kinds {
+		err := checkList(k.String(), *r.Register.Of(k), func(e Entry) error {
+			if r.Has(k, e.ID) == (e.Retired != nil) {
+				return fmt.Errorf("%s %d must be either listed or retired: 'tieline pool recut' adds and retires equipment", k, e.ID)
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("the register: %w", err)
+		}
+	}
+	return nil
+}
