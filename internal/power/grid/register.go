@@ -72,6 +72,9 @@ type Entry struct {
 	Added bool `json:"added,omitempty"`
 	// Derated marks a generator whose pmax a later model has lowered. No offer takes it above the file's.
 	Derated bool `json:"derated,omitempty"`
+	// Transferred marks a bus or a generator that has come from another owner, with whom its inputs have stayed.
+	// The region sits out until it has a load, or an offer with limits.
+	Transferred bool `json:"transferred,omitempty"`
 	// InCase is how the last case had it, if not as the file does. It serves only to match the next case.
 	InCase InCase `json:"in_case,omitzero"`
 	// Retired is set while the file does not list it.
