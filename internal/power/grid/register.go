@@ -32,6 +32,8 @@ func (k Kind) String() string { return [...]string{"bus", "generator", "branch",
 type Register struct {
 	// Edition is random, and tells this model from every other. It also salts the digest in the enrolment.
 	Edition string `json:"edition,omitempty"`
+	// Serial is higher than that of any file which the region had when this one was made.
+	Serial int `json:"serial,omitempty"`
 	// Follows is the SHA-256, in hex, of the region.json that this file was compared with.
 	// If that has been edited since, nobody has checked that the edit lasts.
 	Follows string `json:"follows,omitempty"`
@@ -42,6 +44,8 @@ type Register struct {
 	Gens     Entries `json:"generators,omitempty"`
 	Branches Entries `json:"branches,omitempty"`
 	Links    Entries `json:"links,omitempty"`
+	// FarBuses are those neighbours' buses, at the ends of ties and links, that the last case numbered otherwise.
+	FarBuses Entries `json:"far_buses,omitempty"`
 }
 
 // FeedsUse says how an operator's control systems point to equipment.
@@ -63,6 +67,8 @@ type Entry struct {
 	ID int `json:"id"`
 	// Keys are the names that it has had, oldest first, but for the one in the file's Names. Inputs may use any.
 	Keys []string `json:"keys,omitempty"`
+	// Yields are the forms of its name or its keys that find another piece of equipment: see NameForms.
+	Yields []string `json:"yields,omitempty"`
 	// MRID is the lasting identifier that its owner's model gives it, if any. Inputs may use that too.
 	MRID string `json:"mrid,omitempty"`
 	// InputsFrom is the first interval whose inputs count for it. Earlier ones date from before it came back.
@@ -70,21 +76,12 @@ type Entry struct {
 	// Added marks a bus that a later model has brought. In a region that is fed its loads, it has none until it is
 	// given one: the file's figure may be part of what the feed still sends for the bus that it was split from.
 	Added bool `json:"added,omitempty"`
-	// Derated marks a generator whose pmax a later model has lowered. No offer takes it above the file's.
-	Derated bool `json:"derated,omitempty"`
-	// Transferred marks a bus or a generator that has come from another owner, with whom its inputs have stayed.
-	// The region sits out until it has a load, or an offer with limits.
+	// Transferred marks what has come from another region. Its inputs stayed there, so the file's figures may be stale.
 	Transferred bool `json:"transferred,omitempty"`
-	// InCase is how the last case had it, if not as the file does. It serves only to match the next case.
-	InCase InCase `json:"in_case,omitzero"`
+	// InCase is its number in the last case, if that was not its ID. It serves only to match the next case.
+	InCase int `json:"in_case,omitempty"`
 	// Retired is set while the file does not list it.
 	Retired *Retired `json:"retired,omitempty"`
-}
-
-// InCase is how a case numbers and names a piece of equipment.
-type InCase struct {
-	Number int    `json:"number,omitempty"`
-	Name   string `json:"name,omitempty"`
 }
 
 // Retired is how a piece of equipment was last listed, so that it is known if it comes back.
@@ -149,20 +146,26 @@ func (r *Region) Label(k Kind, id int) string {
 }
 
 // Directory finds equipment, retired or not, by any key that it has had.
-// A key that two pieces have had finds neither, so no row of an old file can pass from one to the other.
 func (r *Region) Directory() *Directory {
-	var all Names
-	for _, k := range []Kind{BusKind, GenKind, BranchKind} {
-		keys := slices.Clone(*r.Names.Of(k))
-		for _, e := range *r.Register.Of(k) {
-			for _, key := range append([]string{e.MRID}, e.Keys...) {
-				keys = append(keys, Name{e.ID, key})
-			}
+	return &Directory{r.Index(BusKind), r.Index(GenKind), r.Index(BranchKind)}
+}
+
+// Index is the part of the Directory for one kind.
+func (r *Region) Index(k Kind) Index {
+	keys := slices.Clone(*r.Names.Of(k))
+	for _, e := range *r.Register.Of(k) {
+		for _, key := range append([]string{e.MRID}, e.Keys...) {
+			keys = append(keys, Name{e.ID, key})
 		}
-		keys.Sort()
-		*all.Of(k) = keys
 	}
-	return all.Directory()
+	keys.Sort()
+	x := keys.index(k.String())
+	for _, e := range *r.Register.Of(k) {
+		for _, form := range e.Yields {
+			x.numbers[form] = slices.DeleteFunc(x.numbers[form], func(id int) bool { return id == e.ID })
+		}
+	}
+	return x
 }
 
 // A Place says where a piece of equipment is: a bus nowhere, a generator at one bus, and the rest from one to another.
@@ -216,8 +219,8 @@ func (r *Region) CheckRegister() error {
 	}
 	for _, k := range Kinds {
 		err := checkList(k.String(), *r.Register.Of(k), func(e Entry) error {
-			if r.Has(k, e.ID) == (e.Retired != nil) {
-				return fmt.Errorf("%s %d must be either listed or retired: 'tieline pool recut' adds and retires equipment", k, e.ID)
+			if e.Retired != nil && r.Has(k, e.ID) {
+				return fmt.Errorf("%s %d is listed, but has been retired: bring it back with 'tieline pool recut'", k, e.ID)
 			}
 			return nil
 		})
