@@ -47,8 +47,6 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	n.inputs, err = inputs.New(party.Region, inputs.Rules{
 		InputBounds: config.InputBounds, WaitForInputs: config.WaitForInputs, Feeds: config.Feeds,
 		RegionFile: n.regions.present.Digest(), Key: n.vaultKey, Timetable: timetable{p.Current().Settings, n.now},
-		Enrolments: p.Enrolments(n.self), Others: otherEnrolments(p, n.self),
-		CoveredAs: coveredAs(p, n.self, n.store.All()),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
@@ -126,7 +124,6 @@ func (n *agentNode) beginRun() error {
 		n.inputs.Contest(n.machine.Doubt())
 	}
 	n.setup.enterVault(n.machine.Status().Vault.FirstRun, found.Generation)
-	n.settleNames(n.inputs.NamesSettled())
 	return n.chooseSetup(found)
 }
 
@@ -208,25 +205,4 @@ func (n *agentNode) logFiles(offered bool, err error) {
 		s := n.inputs.Status()
 		n.log.Info("read the input files", "from_interval", s.Opened+1, "to_interval", s.Newest)
 	}
-}
-
-// coveredAs is the enrolment with which the dispatch in force in an agent's store covers its region, or nil.
-func coveredAs(p *pool.Pool, self pool.Party, stored map[string][]byte) *pool.Member {
-	for _, o := range agent.StoredOutcomes(stored) {
-		if o != nil && o.Saved() && o.Head.Covers(self.ID) {
-			if roster, err := o.Roster(p); err == nil {
-				return roster.Member(self)
-			}
-		}
-	}
-	return nil
-}
-
-// otherEnrolments lists all that the other regions have had in a pool.
-func otherEnrolments(p *pool.Pool, self pool.Party) []*pool.Member {
-	all := slices.Clone(p.Founding.Members)
-	for _, a := range p.Amendments {
-		all = append(all, a.Enrol...)
-	}
-	return slices.DeleteFunc(all, func(m *pool.Member) bool { return m.Party == self })
 }

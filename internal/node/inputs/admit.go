@@ -57,9 +57,9 @@ func (s *Store) checkUncovered(interval uint64, next *contents) error {
 	}
 	since := s.turnedAwaySince(interval, replaced)
 	s = s.at(interval)
-	was, is := s.inForce(s.base, interval, s.given), next.inForce(s.base, interval, next.given)
+	was, is := s.inForce(s.base, interval), next.inForce(s.base, interval)
 	changed, n := differing(pack(was), pack(is)), int(interval)
-	if err := s.checkBounds(next.counting(interval, interval), n, changed, since); err != nil {
+	if err := s.checkBounds(next.counting(s.base, interval), n, changed, since); err != nil {
 		return err
 	}
 	// That lets a figure stay as it is in the interval before, where it may never have been bid or checked either.
@@ -79,7 +79,7 @@ func (s *Store) checkUncrossed(next *contents) error {
 		if len(p.region.Interfaces)+len(p.region.InputLinks()) == 0 {
 			continue
 		}
-		merged := next.counting(uint64(p.first), grid.MaxID)
+		merged := next.counting(p.region, grid.MaxID)
 		for _, n := range p.intervalsOf(merged) {
 			in := merged.Inputs(&grid.Region{Links: p.region.InputLinks(), Interfaces: p.region.Interfaces}, n)
 			if err := checkLimits(p.region, in); err != nil {

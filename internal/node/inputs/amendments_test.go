@@ -7,21 +7,21 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/vault"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
 )
 
 // An amended agent is in a pool that a test amends. Another region of that has had bus 50 and generator 5.
+// Each file gets its register from the last, as 'pool recut' would give it.
 type amended struct {
 	*fixture
-	rosters []inputs.Terms
-	open    uint64 // the first interval that has no outcome
+	rosters   []inputs.Terms
+	open      uint64 // the first interval that has no outcome
+	unmatched bool   // its files have no registers, as before format 5
 }
 
 func newAmended(t *testing.T, r *grid.Region, products ...grid.Product) *amended {
@@ -37,9 +37,39 @@ func (a *amended) enrol(from uint64, r *grid.Region, products ...grid.Product) {
 }
 
 func (a *amended) enrolUnseen(from uint64, r *grid.Region, products ...grid.Product) {
+	if len(a.rosters) > 0 && !a.unmatched {
+		r = a.matched(r, max(from, a.open))
+	}
 	t := TermsOf(r, from)
 	t.Version, t.Reserves.Products = len(a.rosters)+1, products
 	a.rosters = append(a.rosters, t)
+}
+
+// matched returns a file with its register. Its numbers are the permanent ones already.
+func (a *amended) matched(file *grid.Region, first uint64) *grid.Region {
+	r, last := file.Clone(), a.rosters[len(a.rosters)-1].Region
+	r.Register = grid.Register{Edition: fmt.Sprint(len(a.rosters)), FeedsUse: file.Register.FeedsUse}
+	for _, k := range grid.Kinds {
+		for id := 1; id <= 50; id++ {
+			e, comes := last.Register.Entry(k, id), r.Has(k, id) && !last.Has(k, id)
+			e.InputsFrom = max(e.InputsFrom, file.Register.Entry(k, id).InputsFrom)
+			switch {
+			case last.Has(k, id) && !r.Has(k, id):
+				e.Retired = new(grid.Retired)
+			case comes && id == [...]int{50, 5, 9, 0}[k]:
+				e.Retired, e.Transferred, e.InputsFrom = nil, true, first
+			case comes:
+				e.Retired, e.Added = nil, e.Retired == nil || e.Added
+			}
+			if name := last.Names.Of(k).Of(id); name != "" && name != r.Names.Of(k).Of(id) {
+				e.Keys = append(slices.Clip(e.Keys), name)
+			}
+			if r.Has(k, id) || e.Retired != nil {
+				*r.Register.Of(k) = append(*r.Register.Of(k), e)
+			}
+		}
+	}
+	return r
 }
 
 func (a *amended) follow() {
@@ -49,12 +79,8 @@ func (a *amended) follow() {
 	}
 	o := inputs.Outlook{Present: a.rosters[now], Coming: slices.Clone(a.rosters[now+1:])}
 	o.Others = []*pool.Member{{Territory: pool.Territory{Buses: []int{50}, Gens: []int{5}}}}
-	for i, t := range a.rosters[:now] {
-		o.Filed = append(o.Filed, t.Region)
-		o.Earlier = append(o.Earlier, inputs.EarlierRoster{Version: t.Version, From: t.From, Reserves: t.Reserves,
-			Territory: new(pool.TerritoryOf(t.Region)), MayBeUndone: t.From > 0 && a.rosters[i+1].From == 0})
-	}
 	for _, t := range a.rosters {
+		o.Filed, o.ReserveHistory = append(o.Filed, t.Region), append(o.ReserveHistory, t.Reserves)
 		o.Enrolments = append(o.Enrolments, &pool.Member{Territory: pool.TerritoryOf(t.Region), OutsideModel: t.Region.OutsideModel()})
 	}
 	a.Amend(o)
@@ -108,40 +134,6 @@ var (
 	plantsCurve = grid.Inputs{Curves: []grid.OfferCurve{{Gen: 5, Points: grid.Curve{{MW: 100, Price: 900}}}}}
 )
 
-func TestASecondChangeThatWasWaitingErasesNoOutage(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		a := newAmended(t, TwoBuses())
-		a.enrol(2, changed(newLine))
-		a.enrol(9, changed(newLine, plant))
-		a.Expect(a.Put(3, 0, grid.Inputs{Outages: []grid.Outage{{Branch: 8}}}), nil)
-		a.Expect(a.Put(9, 0, plantsNeeds), nil)
-		a.runTo(8)
-		if upgraded { // from a program that had not noted the first change
-			a.Forget("fitting")
-			a.Vault.Write(vault.Change{Key: "equipment", Value: []byte(`{"buses":[1,2],"generators":[1],"branches":[1]}`)})
-			a.Restart()
-		}
-		a.runTo(9)
-		a.expectBid(`"branch":8`)
-	}
-}
-
-func TestInputsForATransferThatIsPostponedHoldWhenItComes(t *testing.T) {
-	a := newAmended(t, TwoBuses())
-	a.enrol(3, changed(plant))
-	a.Expect(a.Put(3, 0, plantsNeeds), nil)
-	a.Expect(a.Put(3, 0, plantsCurve), nil)
-	a.Expect(a.WriteFile("ratings.csv", "interval,branch,rate_a\n3,9,11\n"), nil)
-	a.enrol(0, TwoBuses())
-	a.Expect(a.WriteLoads("1,1,12\n"), nil) // the row that has been overtaken keeps out no other file
-	a.enrol(12, changed(plant))
-	a.runTo(11)
-	a.Restart()
-	a.expectWarning("")
-	a.runTo(12)
-	a.expectBid(`"price":900`, `"rate_a":11`, `"pmax":77`)
-}
-
 func TestAUnitThatWasLentDoesNotReturnOnItsOldInputs(t *testing.T) {
 	const offers = "interval,gen,pmin,pmax\n1,5,0,77\n"
 	for name, give := range map[string]func(*amended){
@@ -166,29 +158,11 @@ func TestAUnitThatWasLentDoesNotReturnOnItsOldInputs(t *testing.T) {
 				a.ExpectAwaited("loads", "offers")
 			}
 			a.ExpectLoads(5, false)
-			a.expectWarning("the curves of interval 2 for generator 5")
+			a.expectWarning("the cost of interval 2 for generator 5 is from before a change of owner")
 			a.Expect(a.Put(5, 0, plantsNeeds), nil)
 			a.expectBid(`!"price":900`)
 			a.expectBid(`"branch":9`) // a plan for after the return
 		})
-	}
-}
-
-func TestALoanIsFoundThoughTheAgentWasDownForAllOfIt(t *testing.T) {
-	// A return that holds at once may have been the undoing of a loan that had yet to begin.
-	for back, curve := range map[uint64]string{5: `!"price":900`, 0: `"price":900`} {
-		a := newAmended(t, changed(plant))
-		a.Expect(a.Put(1, 0, plantsNeeds), nil)
-		a.Expect(a.Put(1, 0, plantsCurve), nil)
-		a.runTo(2)
-		a.enrolUnseen(3, TwoBuses())
-		a.enrolUnseen(back, changed(plant))
-		a.Passed(5, 1)
-		a.open = 6
-		a.follow()
-		a.ExpectAwaited("loads", "offers")
-		a.Expect(a.Put(6, 0, plantsNeeds), nil)
-		a.expectBid(curve)
 	}
 }
 
@@ -199,55 +173,6 @@ func TestALineThatWasOnlyLeftOutOfTheModelKeepsItsOutage(t *testing.T) {
 	a.enrol(9, changed(newLine))
 	a.runTo(9)
 	a.expectBid(`"branch":8`)
-}
-
-func links(ends ...[2]int) *grid.Region {
-	r := TwoBuses()
-	for i, e := range ends {
-		outline := grid.LinkOutline{ID: i + 1, From: e[0], To: e[1], FromRegion: r.ID, ToRegion: r.ID}
-		r.Links = append(r.Links, grid.Link{LinkOutline: outline, InService: true, MaxMW: 100})
-	}
-	return r
-}
-
-func TestNoLinkOrInterfaceTakesAnothersInputsWithItsNumber(t *testing.T) {
-	old, added := [2]int{1, 2}, [2]int{2, 1}
-	redrawn := changed(newLine, func(r *grid.Region) { r.Interfaces[0].Branches = []int{8} })
-	for says, c := range map[string]struct {
-		was, is *grid.Region
-		given   grid.Inputs
-	}{
-		"link 1":      {links(old), links(added, old), grid.Inputs{Links: []grid.LinkSetting{{Link: 1, InService: new(false)}}}},
-		"interface 5": {TwoBuses(), redrawn, grid.Inputs{Interfaces: []grid.InterfaceLimit{{Interface: 5, MaxMW: new(grid.Bound(3))}}}},
-	} {
-		a := newAmended(t, c.was)
-		a.Expect(a.Put(1, 0, c.given), nil)
-		a.enrol(3, c.is)
-		a.expectWarning(says)
-		a.runTo(3)
-		a.ExpectLoads(3, false)
-		a.ExpectProblem(says)
-
-		a = newAmended(t, c.was) // what is given for the new one is in nobody's way
-		a.enrol(3, c.is)
-		a.Expect(a.Put(3, 0, c.given), nil)
-		a.runTo(3)
-		a.expectBid(`"` + strings.Replace(says, " ", `":`, 1))
-	}
-}
-
-func TestANewProductDoesNotTakeADroppedOnesInputs(t *testing.T) {
-	spinning, slow := grid.Product{Name: "spinning", Direction: "up"}, grid.Product{Name: "slow", Direction: "up"}
-	for _, between := range [][]grid.Product{{spinning}, {spinning, slow}} {
-		a := newAmended(t, TwoBuses(), spinning, slow)
-		a.Expect(a.WriteFile("obligations.csv", "interval,region,zone,product,mw\n1,7,0,1,11\n1,7,0,2,180\n"), nil)
-		a.Expect(a.Put(1, 0, grid.Inputs{Reserves: []grid.ReserveSetting{{Gen: 1, Product: 2, MW: new(20.0)}}}), nil)
-		a.expectBid(`"mw":180`, `"mw":20`)
-		a.enrol(0, TwoBuses(), between...)
-		a.runTo(3)
-		a.enrol(0, TwoBuses(), spinning, grid.Product{Name: "down", Direction: "down"})
-		a.expectBid(`!"product":2`, `"mw":11`)
-	}
 }
 
 func TestALoadThatIsGivenForAFormerGatewayIsBid(t *testing.T) {
@@ -263,66 +188,10 @@ func TestALoadThatIsGivenForAFormerGatewayIsBid(t *testing.T) {
 	a.expectBid(`"mw":56`)
 }
 
-func TestANameInAFileMeansWhatItDoesInItsRowsInterval(t *testing.T) {
-	a := newAmended(t, changed(func(r *grid.Region) { r.Names.Gens = grid.NameList{{ID: 1, Name: "Gas"}} }))
-	a.enrol(3, changed(func(r *grid.Region) { r.Gens[0].ID, r.Names.Gens = 6, grid.NameList{{ID: 6, Name: "Gas"}} }))
-	a.Expect(a.WriteFile("offers.csv", "interval,gen,pmin,pmax\n2,Gas,0,20\n3,Gas,0,30\n"), nil)
-	a.runTo(2)
-	a.expectBid(`"gen":1`, `"pmax":20`)
-	a.expectBid(`"gen":6`, `"pmax":30`)
-}
-
-func TestDiscardingTheInputsKeepsABidThatTheLastRunNeverWroteDown(t *testing.T) {
-	a := newAmended(t, TwoBuses())
-	a.Expect(a.Put(1, 0, HourlyLimits), nil)
-	a.enrol(3, changed(func(r *grid.Region) { r.Gens[0].Bus = 2 }))
-	a.runTo(2)
-	a.Flush()
-	a.runTo(3)
-	a.LoseUnwritten()
-	if a.StartOn(a.Region(), a.Rules) == nil {
-		t.Fatal("the offer fits another unit")
-	}
-	a.Expect(a.Discard(), nil)
-	a.Expect(a.Poll(), nil)
-	a.Expect(a.Put(3, 0, a.Region().Restated()), nil)
-	for _, list := range a.Status().Awaited {
-		a.Expect(a.WriteFile(list+".csv", schedule.FormatOf(list+".csv").Header+"\n"), nil)
-	}
-	a.runTo(12)
-	if read, err := a.Read(2); err != nil || read.Opening == nil {
-		t.Errorf("interval 2 reads as %+v: %v", read, err)
-	}
-}
-
-func TestOnlyARosterThatMayHaveHeldCountsAsAnEarlierOne(t *testing.T) {
-	p := pooltest.New(4, 3)
-	for _, from := range []uint64{20, 10, 30, 0, 40, 50} {
-		p.Schedule(p.Pool.Current().Settings, from)
-	}
-	var got []string
-	for _, r := range inputs.EarlierRosters(p.Pool.At(45), pool.Agent(1)) {
-		got = append(got, fmt.Sprint(r.Version, r.MayBeUndone))
-	}
-	if want := []string{"1 false", "3 true", "4 true", "5 false"}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
 func unitAt(bus int) func(*grid.Region) {
 	return func(r *grid.Region) {
 		r.Gens = append(r.Gens, grid.Gen{ID: 6, Bus: bus, InService: true, MaxMW: 20, C1: 200})
 	}
-}
-
-func TestAnInputForAUnitThatWasCalledOffIsNotBidForAnother(t *testing.T) {
-	a := newAmended(t, TwoBuses())
-	a.enrol(3, changed(unitAt(1)))
-	a.Expect(a.Put(3, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 6, Limits: &grid.Limits{MaxMW: 300}}}}), nil)
-	a.enrol(0, TwoBuses())
-	a.enrol(4, changed(unitAt(2)))
-	a.runTo(4)
-	a.expectBid(`!"gen":6`)
 }
 
 func TestAPastRowMayNameAUnitThatLeftSeveralChangesAgo(t *testing.T) {
@@ -362,4 +231,104 @@ func TestAnInputIsPromisedForWhenItsNumberIsToBePutBack(t *testing.T) {
 	if read, err := a.Read(4); err != nil || len(read.InForce.Offers) != 1 {
 		t.Errorf("interval 4 reads as %+v: %v", read, err)
 	}
+}
+
+func TestASecondChangeThatWasWaitingErasesNoOutage(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.enrol(2, changed(newLine))
+	a.enrol(9, changed(newLine, plant))
+	a.Expect(a.Put(3, 0, grid.Inputs{Outages: []grid.Outage{{Branch: 8}}}), nil)
+	a.Expect(a.Put(9, 0, plantsNeeds), nil)
+	a.runTo(9)
+	a.expectBid(`"branch":8`)
+}
+
+func TestInputsForATransferThatIsPostponedHoldWhenItComes(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.enrol(3, changed(plant))
+	a.Expect(a.Put(3, 0, plantsNeeds), nil)
+	a.Expect(a.Put(3, 0, plantsCurve), nil)
+	a.Expect(a.WriteFile("ratings.csv", "interval,branch,rate_a\n3,9,11\n"), nil)
+	a.unmatched = true // the same two files are enrolled again
+	a.enrol(0, a.rosters[0].Region)
+	a.Expect(a.WriteLoads("1,1,12\n"), nil) // the row that has been overtaken keeps out no other file
+	a.enrol(12, a.rosters[1].Region)
+	a.runTo(11)
+	a.Restart()
+	a.expectWarning("")
+	a.runTo(12)
+	a.expectBid(`"price":900`, `"rate_a":11`, `"pmax":77`)
+}
+
+func TestALoanIsFoundThoughTheAgentWasDownForAllOfIt(t *testing.T) {
+	a := newAmended(t, changed(plant))
+	a.Expect(a.Put(1, 0, plantsNeeds), nil)
+	a.Expect(a.Put(1, 0, plantsCurve), nil)
+	a.runTo(2)
+	a.enrolUnseen(3, TwoBuses())
+	a.enrolUnseen(5, changed(plant))
+	a.Passed(5, 1)
+	a.open = 6
+	a.follow()
+	a.ExpectAwaited("loads", "offers")
+	a.Expect(a.Put(6, 0, plantsNeeds), nil)
+	a.expectBid(`!"price":900`)
+}
+
+func TestEquipmentThatIsTakenOverIsNotBidAtItsFilesFigures(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.runTo(2)
+	a.enrol(0, changed(plant, unitAt(1))) // a unit that has just been built has no inputs elsewhere
+	a.Expect(a.Put(2, 0, grid.Inputs{Loads: Load(1, 11).Loads, Offers: []grid.Offer{}}), nil)
+	a.Restart()
+	a.ExpectAwaited("loads", "offers")
+	a.ExpectProblem("bus 50 and generator 5")
+	a.ExpectLoads(2, false)
+	a.Expect(a.Put(2, 0, Load(50, 0)), nil)
+	a.ExpectAwaited("offers")
+	a.Expect(a.Put(2, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 5, InService: new(false)}}}), nil)
+	a.expectBid(`"status":false`)
+}
+
+func TestABidFromBeforeATakeoverIsNotMadeAgainWithTheNewEquipment(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.Expect(a.Put(1, 0, Load(1, 11)), nil)
+	a.Seal(1)
+	a.enrol(0, changed(plant))
+	a.Expect(a.Put(2, 0, plantsNeeds), nil)
+	a.Restart()
+	a.ExpectLoads(1, false)
+}
+
+func TestAGatewaysLoadDoesNotOutliveItsModel(t *testing.T) {
+	under := func(model string, loadMW float64, from uint64) *grid.Region {
+		r := TwoBuses()
+		r.Buses[1].LoadMW, r.Register.Buses = loadMW, grid.Entries{{ID: 2, InputsFrom: from}}
+		r.Outside = []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 2, Share: 1}}, Model: model}}
+		return r
+	}
+	for _, filed := range []bool{false, true} {
+		a := newAmended(t, under("old", 80, 0))
+		if filed {
+			a.Expect(a.WriteLoads("1,1,11\n1,2,75\n"), nil)
+		} else {
+			a.Expect(a.Put(1, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 11}, {Bus: 2, MW: 75}}}), nil)
+		}
+		a.enrol(3, under("new", 50, 3))
+		a.expectWarning("from interval 3, the load of interval 1 for bus 2 is from before a change of owner or meaning")
+		a.runTo(3)
+		a.Restart()
+		a.ExpectLoads(3, false, 11, 50)
+		a.Expect(a.Put(4, 0, Load(2, 80)), nil)
+		a.ExpectLoads(4, false, 11, 80)
+		a.expectWarning("")
+	}
+}
+
+func TestAnAgentWarnsOfABranchThatThePoolsMapCountsTheOtherWay(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	o := *a.Outlook()
+	o.Markets = []grid.Market{{Interfaces: []grid.Interface{{ID: 5, Branches: []int{-1}}}}}
+	a.Amend(o)
+	a.expectWarning("interface 5 has 1 in the region's file, but -1 on the pool's map")
 }

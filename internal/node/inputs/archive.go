@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -149,6 +151,7 @@ func (a *archive) contentsAt(write vault.Ref, interval uint64) (*contents, error
 	}
 	narrowToBid(values, interval)
 	c, err := contentsOf(values)
+	c.settleClaims(func() *grid.Region { return cmp.Or(c.region(c.notedFile()), new(grid.Region)) }, nil)
 	return &c, err
 }
 
@@ -205,17 +208,4 @@ func (a *archive) lastWrites(interval uint64) (tips []vault.Ref) {
 		}
 	}
 	return tips
-}
-
-// mapBefore returns what the vault held just before an interval opened, or nil if the disk does not have that.
-func (a *archive) mapBefore(interval uint64) map[string][]byte {
-	if a.history.Relist() != nil {
-		return nil
-	}
-	write := a.trace(interval).before
-	if write.IsZero() {
-		return nil
-	}
-	values, _ := a.history.At(write)
-	return values
 }

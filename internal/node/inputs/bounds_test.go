@@ -136,10 +136,9 @@ func TestAPastRowForEquipmentThatIsToComeIsHeldToTheBounds(t *testing.T) {
 	a.Rules.InputBounds = grid.InputBounds{MaxLoadMW: 100, MaxJumpMW: 5}
 	a.Restart()
 	a.runTo(3)
-	a.enrol(6, changed(plant))
-	a.Expect(a.Put(6, 0, grid.Inputs{Offers: plantsNeeds.Offers}), nil)
-	a.Expect(a.WriteLoads("1,50,30000\n"), inputs.ErrBeyondBound)
-	a.Expect(a.WriteLoads("1,50,30\n"), nil)
+	a.enrol(6, changed(split))
+	a.Expect(a.WriteLoads("1,3,30000\n"), inputs.ErrBeyondBound)
+	a.Expect(a.WriteLoads("1,3,30\n"), nil)
 	a.runTo(6)
 	a.expectBid(`"mw":30}`)
 }

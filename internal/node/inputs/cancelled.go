@@ -19,7 +19,7 @@ type Cancellation struct {
 // CancelledBy says what it would cancel to take some files. Package spool asks that of one which may be a backup.
 func (s *Store) CancelledBy(f Files) (c Cancellation) {
 	view := s.view()
-	rows, _ := view.withFormer(f) // TakeFiles tells of any error
+	rows := view.aside.withoutRows(f.Rows)
 	offered, changed := map[topic]uint64{}, map[uint64]*grid.Inputs{}
 	for n, held := range view.filed {
 		changed[n] = new(differing(held, pack(rows[int(n)])))
@@ -29,7 +29,7 @@ func (s *Store) CancelledBy(f Files) (c Cancellation) {
 			offered[e.topic] = max(offered[e.topic], e.interval)
 		}
 	}
-	for e := range view.entries(filedClaimsKey) {
+	for e := range entriesIn(view.filed) {
 		name := lists[e.List].name
 		_, replaced := f.Sources[name]
 		switch {

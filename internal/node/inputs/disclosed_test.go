@@ -108,14 +108,14 @@ func TestNoBidIsRecalledFromADamagedFile(t *testing.T) {
 }
 
 func TestNoRecalledBidSpeaksForEquipmentThatWasTakenOver(t *testing.T) {
-	f := newFixture(t)
-	f.Dispatch(1)
-	f.restartWith(5)
-	f.Flush()
-	f.Expect(f.Put(2, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 5, Limits: &grid.Limits{MaxMW: 90}}}}), nil)
-	dieAfterDisclosing(f)
-	f.restartWith(5)
-	f.ExpectAwaited("offers")
+	a := newAmended(t, TwoBuses())
+	a.runTo(2)
+	a.enrol(0, changed(plant))
+	a.Flush()
+	a.Expect(a.Put(2, 0, plantsNeeds), nil)
+	dieAfterDisclosing(a.fixture)
+	a.Restart()
+	a.ExpectAwaited("loads", "offers")
 }
 
 // The whole pool has restarted, so the second run may confirm other figures. It dies too, before it has disclosed them.

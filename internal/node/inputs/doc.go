@@ -26,10 +26,9 @@
 //	read.go      reading back, by lookup.go and archive.go
 //
 // bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the
-// region's next file until its time. refit.go sees that inputs then still mean what they did, by numbers.go, course.go,
-// claims.go, standing.go, twins.go, namesakes.go, successors.go, gateways.go and takeover.go,
-// and inforce.go leaves out those that do not.
-// doubts.go and reused.go have the region sit out where nothing says what a number meant.
+// region's next file until its time. inforce.go says which inputs count under a file, and uncounted.go names the rest.
+// lowered.go holds old offers to a lower rating, and arrivals.go awaits the inputs for what another owner had.
+// convert.go reads the inputs of earlier formats, by earlier_notes.go, and aside.go keeps those that it takes out.
 // offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
 // operator should look at.
 package inputs

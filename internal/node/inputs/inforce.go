@@ -3,39 +3,33 @@ package inputs
 import (
 	"maps"
 	"slices"
-	"sync"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
 
-// inForce is every change to a region that holds in an interval, if the API was given these.
-func (c *contents) inForce(r *grid.Region, interval uint64, given map[uint64]given) grid.Inputs {
-	then := *c
-	then.given = given
-	in := then.counting(interval, interval).Inputs(r, int(min(interval, grid.MaxID)))
-	return withPossibleTelemetry(r, c.overStanding(r, interval, in))
+// A number stands for one piece of equipment for good: see grid.Register. So an amendment never edits an input, and
+// whether one counts follows from the region's file alone. It does if the file lists its equipment, and its interval is
+// not before that one's inputs_from. Any other waits, and counts again under a file by which it does.
+
+// inForce is every change to a region that holds in an interval.
+func (c *contents) inForce(r *grid.Region, interval uint64) grid.Inputs {
+	in := c.counting(r, interval).Inputs(r, int(min(interval, grid.MaxID)))
+	return withPossibleTelemetry(r, c.aside.overStanding(r, in))
 }
 
-// counting returns the inputs that count under the roster of the interval at: the files' rows, and on top of those
+// counting returns the inputs as they count under a file: the files' rows, and on top of those
 // what the API was given for the intervals up to through.
-func (c *contents) counting(at, through uint64) *schedule.Schedule {
-	return c.over(c.filesAt(at), at, through)
+func (c *contents) counting(r *grid.Region, through uint64) *schedule.Schedule {
+	return c.over(c.files(), r, through)
 }
 
 // over is counting, with other files in place of the contents' own.
-func (c *contents) over(files *schedule.Schedule, at, through uint64) *schedule.Schedule {
-	given := c.given
-	if sifted := c.sieve(givenClaimsKey, at); sifted != nil {
-		given = maps.Clone(given)
-		for n, g := range given {
-			if n <= through {
-				g.Inputs = sifted(n, g.Inputs)
-				given[n] = g
-			}
-		}
-	}
-	return merge(files, given, through)
+func (c *contents) over(files *schedule.Schedule, r *grid.Region, through uint64) *schedule.Schedule {
+	all := merge(files, c.given, through)
+	all.Confine(r)
+	c.ratings.capOffers(all, r)
+	return all
 }
 
 // merge returns the files with what the API was given up to an interval on top.
@@ -49,43 +43,5 @@ func merge(files *schedule.Schedule, given map[uint64]given, through uint64) *sc
 	return merged
 }
 
-// sieve returns what leaves out the inputs that do not count under the roster of an interval, or nil if all do.
-// key is that of their claims.
-func (c *contents) sieve(key string, at uint64) func(interval uint64, in grid.Inputs) grid.Inputs {
-	if c.course.isSteady() && c.notes[key] == nil {
-		return nil
-	}
-	held, stages := c.claims(key), c.course.through(at)
-	return func(n uint64, in grid.Inputs) grid.Inputs {
-		return sift(in, func(t topic) bool { return c.course.follow(key, stages, held.of(t, n), t, n).Standing == counts })
-	}
-}
-
-// siftedRows keeps what filesAt has made of some rows under one course, since they may be a year's worth.
-type siftedRows struct {
-	mu      sync.Mutex
-	course  *course
-	claims  string
-	byStage map[int]*schedule.Schedule
-}
-
-// filesAt is the schedule of the files' rows that count under the roster of an interval.
-func (c *contents) filesAt(interval uint64) *schedule.Schedule {
-	sifted := c.sieve(filedClaimsKey, interval)
-	if sifted == nil || len(c.filed) == 0 {
-		return c.files()
-	}
-	kept, stage := &c.rows.sifted, len(c.course.through(interval))
-	kept.mu.Lock()
-	defer kept.mu.Unlock()
-	if claims := string(c.notes[filedClaimsKey]); kept.course != c.course || kept.claims != claims {
-		kept.course, kept.claims, kept.byStage = c.course, claims, map[int]*schedule.Schedule{}
-	}
-	if kept.byStage[stage] == nil {
-		kept.byStage[stage] = new(schedule.Schedule)
-		for _, n := range slices.Sorted(maps.Keys(c.filed)) {
-			kept.byStage[stage].Add(int(n), sifted(n, c.filed[n].Inputs))
-		}
-	}
-	return kept.byStage[stage]
-}
+// everything is all that the contents hold, whether it counts or not.
+func (c *contents) everything() *schedule.Schedule { return merge(c.files(), c.given, grid.MaxID) }

@@ -109,8 +109,8 @@ func (c *contents) lastInputFor(f figure, first, last int) (found int) {
 		return 0
 	}
 	i, _ := listIndex(f.List)
-	for _, key := range []string{givenClaimsKey, filedClaimsKey} {
-		for n, in := range c.claimed(key) {
+	for _, source := range []map[uint64]packed{c.requested(), c.filed} {
+		for n, in := range source {
 			if int(n) < first || int(n) > last {
 				continue
 			}

@@ -2,8 +2,8 @@ package inputs
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -33,8 +33,6 @@ type list struct {
 	join   func(to, from *grid.Inputs)
 	// has reports whether some inputs have an entry that is equal to one of others'.
 	has func(in, others *grid.Inputs, entry int) bool
-	// figures encodes an entry about a unit or a branch as if that had the number 0.
-	figures func(in *grid.Inputs, entry int) string
 }
 
 const listCount = schedule.FileCount
@@ -117,11 +115,6 @@ func listAbout[T any](name, noun string, code func(*wire.Coder, *T), field func(
 			other := (*field(others))[entry]
 			return slices.ContainsFunc(*field(in), func(e T) bool { return topic(e) == topic(other) && bytes.Equal(encoded(e), encoded(other)) })
 		},
-		figures: func(in *grid.Inputs, at int) string {
-			entry := (*field(in))[at]
-			reflect.ValueOf(&entry).Elem().FieldByName(map[string]string{"generator": "Gen", "branch": "Branch"}[noun]).SetZero()
-			return string(encoded(entry))
-		},
 		ids: func(in *grid.Inputs) (ids []int) {
 			for _, entry := range *field(in) {
 				ids = append(ids, id(entry))
@@ -155,16 +148,24 @@ func listIndex(name string) (int, error) {
 	return 0, fmt.Errorf("%w: there is no list called %.40q, but only %s", ErrInvalid, name, strings.Join(names, ", "))
 }
 
-// MaxEntries is how many things a region has that a list could be about. No valid list is longer.
+// MaxEntries is how many things a region has, or has had, that a list could be about. No valid list is longer.
 func MaxEntries(r *grid.Region, list string) int {
 	i, err := listIndex(list)
 	if err != nil {
 		return 0
 	}
-	return map[string]int{
+	retired := 0
+	if k, registered := (subject{noun: lists[i].noun}).kind(); registered {
+		for _, e := range *r.Register.Of(k) {
+			if e.Retired != nil {
+				retired++
+			}
+		}
+	}
+	return (retired + map[string]int{
 		"bus": len(r.Buses), "generator": len(r.Gens), "branch": len(r.Lines) + len(r.Ties),
 		"interface": len(r.Interfaces), "network": len(r.Outside), "link": len(r.InputLinks()), "region": 1,
-	}[lists[i].noun] * lists[i].perID
+	}[lists[i].noun]) * lists[i].perID
 }
 
 // statedLists names the lists that are stated.
@@ -234,6 +235,6 @@ func checkChanges(base *grid.Region, changes grid.Inputs) error {
 			l.MinMW = 0
 		}
 	}
-	_, err := unlimited.With(changes)
-	return err
+	_, err := unlimited.With(withoutRetired(base, changes))
+	return cmp.Or(err, checkRetired(base, changes))
 }

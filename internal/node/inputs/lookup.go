@@ -16,7 +16,7 @@ func (s *Store) lookUp(interval uint64) (*contents, *bid, error) {
 	if s.state == unread {
 		return s.lookUpAlone(interval)
 	}
-	if err := s.checkReadable(); err != nil {
+	if err := s.checkCurrent(); err != nil {
 		return nil, nil, err
 	}
 	if interval > s.pruned {

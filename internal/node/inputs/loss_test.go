@@ -96,31 +96,6 @@ func TestARunThatDiedBeforeItWroteItsBidDownHasLostNothing(t *testing.T) {
 	}
 }
 
-func TestInputsThatDoNotFitCanBeReadAndThenDiscarded(t *testing.T) {
-	f, r := newFixture(t), TwoBuses()
-	f.Rules.Feeds = []string{"outages"}
-	f.Expect(f.Put(1, 0, LineOut), nil)
-	f.Expect(f.WriteFile("outages.csv", "interval,branch,status\n2,1,0\n"), nil)
-	f.Dispatch(1)
-	f.Expect(f.Discard(), inputs.ErrInvalid)
-
-	r.Buses, r.Lines[0].From, r.Lines[0].To = append(r.Buses, grid.Bus{ID: 3}, grid.Bus{ID: 4}), 3, 4
-	if f.StartOn(r, f.Rules) == nil || f.Put(2, 0, Load(1, 12)) == nil {
-		t.Fatal("the outage has passed to another line")
-	}
-	f.ExpectLoads(2, false)
-	if f.KeptIntervals() != 1 {
-		t.Error("the operator cannot save its plans")
-	}
-	f.Expect(f.Discard(), nil)
-	f.Expect(f.StartOn(r, f.Rules), nil)
-	f.ExpectAwaited("loads", "outages")
-	f.Expect(f.Put(2, 0, grid.Inputs{Loads: Load(1, 12).Loads, Outages: []grid.Outage{}}), nil)
-	if data, _ := f.Open(2, false); data == nil || !data.Lines[0].InService {
-		t.Errorf("the bid is %+v: %s", data, f.Status().Problem)
-	}
-}
-
 func TestAnEditOfTheRegionsFileDoesNotHideAnOldVault(t *testing.T) {
 	f, r := newFixture(t), TwoBuses()
 	f.Expect(f.Put(1, 0, Load(1, 11)), nil)

@@ -33,28 +33,6 @@ func TestAWrongReadingJustAboveAUnitsRangeIsNotBid(t *testing.T) {
 	}
 }
 
-func TestANewProductsFigureCountsThoughTheOldOneHadTheSame(t *testing.T) {
-	if openbug.Expect(t, `has map\[\] map\[\], want map\[1:80\]`) {
-		return
-	}
-	a := newAmended(t, TwoBuses(), spinning)
-	_, rows := owing(1, []float64{80})
-	a.Expect(a.WriteFile("obligations.csv", rows), nil)
-	a.enrol(0, TwoBuses(), regulation)
-	a.Expect(a.WriteFile("obligations.csv", "# for regulation\n"+rows), nil)
-	a.expectReserves("map[1:80] map[]")
-}
-
-func TestATwinThatIsPutInFirstTakesNoInputOfItsLike(t *testing.T) {
-	if openbug.Expect(t, `want !"branch":2`) {
-		return
-	}
-	a := newAmended(t, twins(10))
-	a.Expect(a.Put(1, 0, grid.Inputs{Outages: []grid.Outage{{Branch: 2}}}), nil)
-	a.enrol(0, twins(10, 10))
-	a.expectBid(`!"branch":2`)
-}
-
 func TestAStandbyGoesOnThoughItsVaultHasLongTakenNoWrite(t *testing.T) {
 	if openbug.Expect(t, `has the loads \[\], want \[11 20\]`) {
 		return
@@ -65,44 +43,4 @@ func TestAStandbyGoesOnThoughItsVaultHasLongTakenNoWrite(t *testing.T) {
 	f.dispatchUpTo(2, 33)
 	f.takeOver(whole)
 	f.ExpectLoads(34, false, 11, 20)
-}
-
-func TestARegionStaysInThoughNobodySaysWhatAnInputIsFor(t *testing.T) {
-	if openbug.Expect(t, `the region sat out interval 3`) {
-		return
-	}
-	a := newAmended(t, withLine8(1, 3))
-	a.Expect(a.Put(1, 0, line8Out), nil)
-	a.enrol(3, withLine8(1, 4))
-	a.runTo(4)
-}
-
-func TestAPastRowKeepsOutNoFileOnceAnotherUnitSharesItsName(t *testing.T) {
-	if openbug.Expect(t, `"Gas" could be generator 6 or generator 7`) {
-		return
-	}
-	a := newAmended(t, changed(namedUnit(6, 1, "Gas")))
-	a.Expect(a.WriteFile("offers.csv", limitsHeader+"1,Gas,0,17\n"), nil)
-	a.runTo(3)
-	a.enrol(0, changed(namedUnit(6, 1, "Gas"), namedUnit(7, 2, "Gas")))
-	a.Expect(a.WriteLoads("3,1,12\n"), nil)
-}
-
-func TestAUnitThatIsReplacedUnderItsNameKeepsNoRegionOut(t *testing.T) {
-	if openbug.Expect(t, `generator 6, but that number no longer stands for the same thing`) {
-		return
-	}
-	a := newAmended(t, changed(namedUnit(6, 1, "Gas")))
-	a.Expect(a.Put(1, 0, limitOf(6, 17)), nil)
-	a.enrol(3, changed(namedUnit(7, 2, "Gas")))
-	a.Expect(a.Put(3, 0, limitOf(7, 18)), nil)
-	a.runTo(3)
-	a.expectBid(`"pmax":18`)
-}
-
-func TestNoLineIsBidTurnedRoundUnderItsOldSignOnAnInterface(t *testing.T) {
-	if openbug.Expect(t, `has the loads \[.+\], want \[\]`) {
-		return
-	}
-	withTurnedLine(t).ExpectLoads(1, false) // the region must sit out
 }

@@ -76,14 +76,15 @@ func TestTheBoundsHoldForNewEquipmentBeforeItComes(t *testing.T) {
 func TestAnOperatorIsToldAheadWhatEquipmentThatItTakesOverStillLacks(t *testing.T) {
 	f := newFixture(t)
 	f.Dispatch(1)
-	old, next := TermsOf(f.Region(), 0), TermsOf(moved(), 3)
-	seller := []*pool.Member{{Territory: pool.Territory{Buses: []int{3}}}}
-	f.Amend(inputs.Outlook{Present: old, Coming: []inputs.Terms{next}, Others: seller})
+	bought := moved()
+	bought.Register = grid.Register{Edition: "2", Buses: grid.Entries{{ID: 3, Transferred: true, InputsFrom: 3}}}
+	old, next := TermsOf(f.Region(), 0), TermsOf(bought, 3)
+	f.Amend(inputs.Outlook{Present: old, Coming: []inputs.Terms{next}})
 	f.expectWarning("would sit out interval 3: the region has taken over")
 	f.Expect(f.Put(3, 0, Load(3, 31)), nil)
 	f.expectWarning("")
 	f.Dispatch(2)
-	f.Amend(inputs.Outlook{Present: next, Former: old, Others: seller})
+	f.Amend(inputs.Outlook{Present: next, Former: old})
 	f.ExpectLoads(3, false, 10, 31)
 }
 

@@ -54,7 +54,7 @@ func (s *Store) checkFiledProducts(next *contents) error {
 	return nil
 }
 
-// hadAllProducts reports whether an earlier roster had all that some past rows name. They may have been written then.
+// hadAllProducts reports whether another roster has had all that some past rows name. They may have been written then.
 func (s *Store) hadAllProducts(in grid.Inputs) bool {
-	return slices.ContainsFunc(s.outlook.Earlier, func(r EarlierRoster) bool { return len(strays(r.Reserves, in)) == 0 })
+	return slices.ContainsFunc(s.outlook.ReserveHistory, func(r grid.ReserveRules) bool { return len(strays(r, in)) == 0 })
 }

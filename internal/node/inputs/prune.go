@@ -25,55 +25,11 @@ func (s *Store) prune() bool {
 	}
 	last := s.lastBid()
 	s.pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
-	s.dropSpent(by)
+	dropOverruled(s.given, by)
+	s.forgetAnswered()
 	maps.DeleteFunc(s.bids, func(n uint64, b *bid) bool { return n <= by && n != s.saved.Covered && b != last })
 	s.dropNetworks()
 	return true
-}
-
-// dropSpent drops the requests' inputs, up to an interval, that can never count again. It modifies c.given.
-func (c *contents) dropSpent(by uint64) {
-	if c.notes[givenClaimsKey] == nil {
-		dropOverruled(c.given, by)
-		return
-	}
-	// An input that is early, is doubted or has lapsed overrules no other with its number, and none overrules it.
-	doubts := c.unsettled(by, true)
-	c.retireAnswered(doubts, by)
-	held, waiting, named := c.claims(givenClaimsKey), map[uint64]given{}, map[topic]bool{}
-	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {
-		if n > by {
-			continue
-		}
-		claimOf := func(t topic) claim { return held.of(t, n) }
-		mayCount := func(t topic) bool {
-			return slices.Contains([]standing{counts, renamed, away}, claimOf(t).Standing)
-		}
-		staysApart := func(t topic) bool {
-			is := held.of(t, n)
-			if is.Standing == doubted {
-				return slices.ContainsFunc(doubts, func(d doubt) bool { return d.topic == t && d.interval == n })
-			}
-			// One is kept for the warning. A load needs none: the model has taken its place, or the region awaits it.
-			if is.Standing == lapsed && is.isNews(n, by) && lists[t.List].name != "loads" && !named[t] {
-				named[t] = true
-				return true
-			}
-			return is.Standing == early
-		}
-		g := c.given[n]
-		c.given[n], waiting[n] = newGiven(sift(g.Inputs, mayCount), g.Aside), newGiven(sift(g.Inputs, staysApart), g.Aside)
-	}
-	dropOverruled(c.given, by)
-	for n, g := range waiting {
-		if all := c.given[n].Inputs; countEntries(g.Inputs) > 0 {
-			for _, l := range lists {
-				l.join(&all, &g.Inputs)
-			}
-			c.given[n] = newGiven(all, g.Aside)
-		}
-	}
-	c.claimGiven(0, grid.Inputs{})
 }
 
 // dropOverruled drops the changes that later ones, up to interval by, have overruled. So

@@ -10,25 +10,25 @@ import (
 	. "tieline.dev/tieline/internal/lab/inputstest"
 )
 
-// The model is a list of what the operator has said about things, which keep their identity whatever their numbers.
+// The model is a list of what the operator has said about things.
 
 // A layout is what one roster gives the region.
 type layout struct {
 	version int
 	from    uint64
-	plants  [2]bool // each is a bus with a unit and a line, and is otherwise the neighbour's
-	spare   bool    // line 8, which nobody else ever has
-	unit    string  // generator 7, or ""
-	product string  // reserve product 2, or ""
-	cap     float64 // on offers, or 0
+	plants  [2]bool   // each is a bus with a unit and a line, and is otherwise the neighbour's
+	since   [2]uint64 // the interval from which each plant's inputs count
+	spare   bool      // line 8, which nobody else ever has
+	unitAt  int       // the bus of generator 7, or 0
+	product bool      // reserve product 2
+	cap     float64   // on offers, or 0
 }
 
 // A thing is what an input is about.
 type thing struct {
 	list  string
 	id    int
-	name  string // tells it from others with its number
-	plant int    // from 1, or 0
+	plant int // from 1, or 0
 }
 
 func (t thing) key() string { return fmt.Sprint(t.list, " ", t.id) }
@@ -37,33 +37,26 @@ func (l layout) things() []thing {
 	all := []thing{{list: "loads", id: 1}, {list: "loads", id: 2}, {list: "offers", id: 1}, {list: "ratings", id: 1}, {list: "obligations", id: 1}}
 	for i, owned := range l.plants {
 		if owned {
-			all = append(all, thing{"loads", 50 + i, "", i + 1}, thing{"offers", 5 + i, "", i + 1}, thing{"ratings", 9 + i, "", i + 1})
+			all = append(all, thing{"loads", 50 + i, i + 1}, thing{"offers", 5 + i, i + 1}, thing{"ratings", 9 + i, i + 1})
 		}
 	}
 	if l.spare {
 		all = append(all, thing{list: "ratings", id: 8})
 	}
-	if l.unit != "" {
-		all = append(all, thing{list: "offers", id: 7, name: l.unit})
+	if l.unitAt != 0 {
+		all = append(all, thing{list: "offers", id: 7})
 	}
-	if l.product != "" {
-		all = append(all, thing{list: "obligations", id: 2, name: l.product})
+	if l.product {
+		all = append(all, thing{list: "obligations", id: 2})
 	}
 	return all
 }
 
 func (l layout) has(t thing) bool { return slices.Contains(l.things(), t) }
 
-// unitBuses has the units that generator 7 can be. If one directly follows another at its bus, it is that one renamed.
-var unitBuses = map[string]int{"wind": 1, "solar": 1, "diesel": 2}
-
-// keeps reports whether a layout has a thing, perhaps under another name.
-func (l layout) keeps(t thing) bool {
-	return l.has(t) || t.key() == "offers 7" && unitBuses[t.name] == unitBuses[l.unit]
-}
-
-func (l layout) hasNumberOf(t thing) bool {
-	return slices.ContainsFunc(l.things(), func(other thing) bool { return other.key() == t.key() })
+// counts is the rule, as an operator would put it. A figure for a product that the pool lacks is bid, and buys nothing.
+func (l layout) counts(w word) bool {
+	return w.list == "obligations" || l.has(w.thing) && (w.plant == 0 || w.interval >= l.since[w.plant-1])
 }
 
 func (l layout) region() *grid.Region {
@@ -78,10 +71,23 @@ func (l layout) region() *grid.Region {
 			r.Lines = append(r.Lines, grid.Branch{ID: 9 + i, From: 2, To: 50 + i, InService: true, MWPerRad: 100})
 		}
 	}
-	if l.unit != "" {
-		r.Gens = append(r.Gens, grid.Gen{ID: 7, Bus: unitBuses[l.unit], InService: true, MaxMW: 9, C1: 5})
-		r.Names.Gens = grid.NameList{{ID: 7, Name: l.unit}}
+	if l.unitAt != 0 {
+		r.Gens = append(r.Gens, grid.Gen{ID: 7, Bus: l.unitAt, InService: true, MaxMW: 9, C1: 5})
 	}
+	record := func(k grid.Kind, e grid.Entry) {
+		if !r.Has(k, e.ID) {
+			e.Retired = new(grid.Retired)
+		}
+		*r.Register.Of(k) = append(*r.Register.Of(k), e)
+	}
+	r.Register.Edition = "any"
+	record(grid.BranchKind, grid.Entry{ID: 8})
+	for i, since := range l.since {
+		record(grid.BusKind, grid.Entry{ID: 50 + i, InputsFrom: since, Transferred: true})
+		record(grid.GenKind, grid.Entry{ID: 5 + i, InputsFrom: since, Transferred: true})
+		record(grid.BranchKind, grid.Entry{ID: 9 + i, InputsFrom: since})
+	}
+	record(grid.GenKind, grid.Entry{ID: 7})
 	return r
 }
 
@@ -91,19 +97,14 @@ type word struct {
 	interval uint64
 	filed    bool
 	mw       float64
-	waitsFor int  // the version that is to bring its thing, or 0
-	away     bool // its thing has left since
 }
 
 // A model is what the region must bid.
 type model struct {
 	layouts []layout // the one in force, and those to come
 	words   []word
-	voided  []word  // those that amendments have made void
-	unnamed [2]bool // the plant has come since the region last bid
-	clashes bool    // a word's number has passed straight to something else
-	fitted  int     // the last version under which none had
-	lost    bool    // all lists must be given again
+	bidOn   layout // that of the last bid
+	lost    bool   // all lists must be given again
 }
 
 func (m *model) at(interval uint64) (l layout) {
@@ -115,61 +116,9 @@ func (m *model) at(interval uint64) (l layout) {
 	return l
 }
 
-func (m *model) newWord(t thing, interval uint64, filed bool, mw float64) word {
-	w := word{thing: t, interval: interval, filed: filed, mw: mw}
-	for _, l := range m.layouts {
-		if l.from <= interval && !l.keeps(t) {
-			w.waitsFor = m.at(interval).version
-		}
-	}
-	return w
-}
-
 // replace puts some words in place of those that are chosen.
 func (m *model) replace(chosen func(word) bool, words ...word) {
 	m.words = append(slices.DeleteFunc(slices.Clone(m.words), chosen), words...)
-	m.voided = slices.DeleteFunc(slices.Clone(m.voided), chosen)
-}
-
-// enter brings a layout into force, from an interval on.
-func (m *model) enter(is layout, first uint64, coming []layout) {
-	for i, owned := range is.plants {
-		m.unnamed[i] = m.unnamed[i] || owned && !m.layouts[0].plants[i]
-	}
-	if !m.clashes {
-		m.fitted = m.layouts[0].version
-	}
-	displaced := func(w word) bool {
-		return w.list == "offers" && w.waitsFor == 0 && !w.away && is.hasNumberOf(w.thing) && !is.keeps(w.thing)
-	}
-	m.clashes = slices.ContainsFunc(m.words, displaced) // the number may have been put back
-	var words []word
-	for _, w := range m.words {
-		owned, void := is.has(w.thing), false
-		switch {
-		case w.waitsFor > 0:
-			// A region that sits out notes no names, so it knows a unit only by the version for which that was offered.
-			unknown := m.clashes && w.key() == "offers 7" && is.version != w.waitsFor
-			if owned && is.version >= w.waitsFor && !unknown {
-				w.waitsFor = 0
-			}
-		case owned:
-			void = w.away && w.interval < first && (w.plant > 0 || w.list == "obligations")
-			w.away = false
-		case !w.away && is.keeps(w.thing):
-			w.name = is.unit
-		case !is.hasNumberOf(w.thing):
-			w.away = true
-		case !displaced(w):
-			void = true
-		}
-		if !void {
-			words = append(words, w)
-		} else {
-			m.voided = append(slices.Clip(m.voided), w)
-		}
-	}
-	m.words, m.layouts = words, append([]layout{is}, coming...)
 }
 
 // figures are those of some inputs, by their things' keys.
@@ -180,7 +129,7 @@ func (m *model) inForce(interval uint64) figures {
 	for _, w := range m.words {
 		old := newest[w.thing]
 		overrules := w.interval > old.interval || w.interval == old.interval && !w.filed
-		if overrules && w.interval <= interval && w.waitsFor == 0 && !w.away {
+		if overrules && w.interval <= interval && m.layouts[0].counts(w) {
 			newest[w.thing] = w
 		}
 	}
@@ -194,25 +143,36 @@ func (m *model) inForce(interval uint64) figures {
 // foreseen returns the model as it will be in an interval, if nothing is changed until then.
 func (m model) foreseen(interval uint64) *model {
 	for len(m.layouts) > 1 && m.layouts[1].from <= interval {
-		m.enter(m.layouts[1], m.layouts[1].from, m.layouts[2:])
+		m.layouts = m.layouts[1:]
 	}
 	return &m
 }
 
-// passedOver lists the words that do not count though their number is in use, and has had no word since.
+func newWord(t thing, interval uint64, filed bool, mw float64) word {
+	return word{t, interval, filed, mw}
+}
+
+// passedOver lists the words that do not count though the region has their things, which have had no word since.
 func (m *model) passedOver() []word {
-	overtaken := slices.DeleteFunc(slices.Clone(m.words), func(w word) bool { return w.waitsFor == 0 })
-	return slices.DeleteFunc(append(overtaken, m.voided...), func(w word) bool {
-		mends := func(v word) bool { return v.key() == w.key() && v.waitsFor == 0 }
-		return w.list == "loads" || !m.layouts[0].hasNumberOf(w.thing) || slices.ContainsFunc(m.words, mends)
+	l := m.layouts[0]
+	return slices.DeleteFunc(slices.Clone(m.words), func(w word) bool {
+		mends := func(v word) bool { return v.thing == w.thing && l.counts(v) }
+		return !l.has(w.thing) || slices.ContainsFunc(m.words, mends)
 	})
 }
 
-// needed lists what must be named before the region can bid in an interval.
-func (m *model) needed(interval uint64) []thing {
+// unnamed lists the loads and offers that the plants lack in an interval.
+func (m *model) unnamed(interval uint64) []thing {
 	inForce := m.inForce(interval)
 	return slices.DeleteFunc(m.layouts[0].things(), func(t thing) bool {
-		return t.plant == 0 || !m.unnamed[t.plant-1] || t.list == "ratings" || inForce[t.key()] != 0
+		return t.plant == 0 || t.list == "ratings" || inForce[t.key()] != 0
+	})
+}
+
+// needed lists those of them whose plants have come since the region last bid, and that it must not bid without.
+func (m *model) needed(interval uint64) []thing {
+	return slices.DeleteFunc(m.unnamed(interval), func(t thing) bool {
+		return m.bidOn.has(t) && m.bidOn.since[t.plant-1] == m.layouts[0].since[t.plant-1]
 	})
 }
 

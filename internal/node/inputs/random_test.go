@@ -16,7 +16,6 @@ import (
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/vault"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
@@ -73,8 +72,8 @@ func newRandomRun(t *testing.T, seed uint64) *randomRun {
 		r.disks[i] = newDataDisk()
 		vault.MarkFounded(r.disks[i].stored)
 	}
-	r.layouts = []layout{{version: 1, plants: [2]bool{true}, product: "up"}}
-	r.rosters, r.unnamed = slices.Clone(r.layouts), r.layouts[0].plants
+	r.layouts = []layout{{version: 1, plants: [2]bool{true}, product: true}}
+	r.rosters = slices.Clone(r.layouts)
 	r.startReplicas()
 	r.restart()
 	return r
@@ -84,8 +83,8 @@ func (r *randomRun) play() {
 	steps := slices.Concat(
 		slices.Repeat([]func(){r.put, r.dispatch}, 7),
 		slices.Repeat([]func(){r.editFile, r.amend}, 4),
-		[]func(){r.takeBack, r.takeBack, r.mistype, r.recut, r.readAhead, r.readAhead, r.readBack, r.restart, r.killWhileWriting,
-			r.callOff, r.loseData, r.move, r.sleep, r.bidCutOff, r.backUpOrRestore})
+		[]func(){r.takeBack, r.takeBack, r.mistype, r.readAhead, r.readAhead, r.readBack, r.restart, r.killWhileWriting,
+			r.loseData, r.move, r.sleep, r.bidCutOff, r.backUpOrRestore})
 	for range 120 {
 		pick(r, steps)()
 		r.settle()
@@ -114,8 +113,8 @@ func (r *randomRun) newMW() float64 {
 func (l layout) terms() inputs.Terms {
 	t := TermsOf(l.region(), l.from)
 	t.Version, t.Reserves.Products = l.version, []grid.Product{{Name: "first", Direction: "up"}}
-	if l.product != "" {
-		t.Reserves.Products = append(t.Reserves.Products, grid.Product{Direction: l.product})
+	if l.product {
+		t.Reserves.Products = append(t.Reserves.Products, grid.Product{Direction: "up"})
 	}
 	if l.cap > 0 {
 		t.Offers.Cap = &l.cap
@@ -126,16 +125,11 @@ func (l layout) terms() inputs.Terms {
 func (r *randomRun) outlook() *inputs.Outlook {
 	o := &inputs.Outlook{Present: r.layouts[0].terms()}
 	o.Markets = []grid.Market{{ReserveRules: o.Present.Reserves}}
-	o.Others = []*pool.Member{{Territory: pool.Territory{Buses: []int{50, 51}, Gens: []int{5, 6}}}}
-	o.Filed = []*grid.Region{layout{plants: [2]bool{true, true}, spare: true, unit: "wind"}.region()}
 	for _, l := range r.layouts[1:] {
 		o.Coming = append(o.Coming, l.terms())
 	}
-	for i, l := range r.rosters[:o.Present.Version-1] {
-		t := l.terms()
-		laterHeldAtOnce := slices.ContainsFunc(r.rosters[i+1:], func(later layout) bool { return later.from == 0 })
-		o.Earlier = append(o.Earlier, inputs.EarlierRoster{Version: t.Version, From: t.From, Reserves: t.Reserves,
-			Territory: new(pool.TerritoryOf(t.Region)), MayBeUndone: t.From > 0 && laterHeldAtOnce})
+	for _, l := range r.rosters {
+		o.ReserveHistory = append(o.ReserveHistory, l.terms().Reserves)
 	}
 	return o
 }
@@ -171,9 +165,9 @@ func (r *randomRun) amend() {
 	case 3:
 		l.spare = !l.spare
 	case 4:
-		l.unit = pick(r, []string{"", "", "wind", "solar", "diesel"})
+		l.unitAt = r.draw.IntN(3)
 	case 5:
-		l.product = pick(r, []string{"", "up", "down"})
+		l.product = !l.product
 	case 6:
 		l.cap = 25 - l.cap
 	case 7:
@@ -186,62 +180,30 @@ func (r *randomRun) amend() {
 	}
 }
 
-// recut gives a unit's number straight to another, just after a row for the first.
-func (r *randomRun) recut() {
-	r.mend()
-	l, n := r.layouts[0], r.committed+1
-	if t := (thing{list: "offers", id: 7, name: l.unit}); l.has(t) {
-		r.editFile()
-		r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
-	}
-	l.unit = pick(r, []string{"wind", "solar", "diesel"})
-	r.enact(l, 0)
-}
-
-// callOff schedules a unit and offers it. Then it undoes that, and schedules the same one or another.
-func (r *randomRun) callOff() {
-	r.mend()
-	present, from := r.layouts[0], r.committed+2
-	announce := func() thing {
-		l := present
-		l.unit = pick(r, []string{"wind", "solar", "diesel"})
-		r.enact(present, 0)
-		r.enact(l, from)
-		return thing{list: "offers", id: 7, name: l.unit}
-	}
-	r.request(from, []word{r.newWord(announce(), from, false, r.newMW())}, "offers")
-	announce()
-	r.readAhead()
-}
-
 func (r *randomRun) enact(l layout, from uint64) {
 	r.mend()
 	l.version, l.from = len(r.rosters)+1, from
+	last := r.layouts[len(r.layouts)-1]
+	if from == 0 {
+		last = r.layouts[0]
+	}
+	for i, owned := range l.plants { // as recut does
+		if l.since[i] = last.since[i]; owned && !last.plants[i] {
+			l.since[i] = max(from, r.committed+1)
+		}
+	}
 	r.Logf("amend to %+v", l)
 	r.rosters = append(r.rosters, l)
 	if from == 0 {
-		r.enter(l, r.committed+1, nil)
+		r.layouts = []layout{l}
 	} else {
 		r.layouts = append(r.layouts, l)
 	}
 	r.follow()
 }
 
-// mend does what an operator must if its inputs do not fit, or have been lost.
+// mend does what an operator must if its inputs have been lost.
 func (r *randomRun) mend() {
-	if r.clashes {
-		r.Log("discard")
-		r.check(r.Discard())
-		// It has noted no amendment meanwhile, so it cannot tell a loan that was undone from one that it has missed.
-		for _, l := range r.rosters[r.fitted:r.layouts[0].version] {
-			for i, owned := range l.plants {
-				r.unnamed[i] = r.unnamed[i] || !owned && l.from <= r.committed
-			}
-		}
-		r.words, r.rows, r.clashes, r.lost, r.restore = nil, nil, false, true, nil
-		r.voided = nil
-		_, _ = r.spool.Offer()
-	}
 	if !r.lost {
 		return
 	}
@@ -250,7 +212,7 @@ func (r *randomRun) mend() {
 	}
 	n := r.committed + 1
 	r.lost, r.restated = false, n
-	r.request(n, []word{r.newWord(thing{list: "loads", id: 1}, n, false, r.newMW())}, modelLists...)
+	r.request(n, []word{newWord(thing{list: "loads", id: 1}, n, false, r.newMW())}, modelLists...)
 	r.settle()
 }
 
@@ -280,7 +242,7 @@ func (r *randomRun) put() {
 	var words []word
 	for _, t := range r.at(n).things() {
 		if t.list == list && r.chance(2) {
-			words = append(words, r.newWord(t, n, false, r.newMW()))
+			words = append(words, newWord(t, n, false, r.newMW()))
 		}
 	}
 	r.request(n, words, list)
@@ -299,7 +261,7 @@ func (r *randomRun) editFile() {
 	if r.chance(4) {
 		r.writeRow(t, n)
 	} else {
-		r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
+		r.writeRow(t, n, newWord(t, n, true, r.newMW()))
 	}
 }
 
@@ -307,8 +269,8 @@ func (r *randomRun) editFile() {
 func (r *randomRun) mistype() {
 	r.mend()
 	t, n := thing{list: "loads", id: 1}, max(r.committed+r.draw.Uint64N(2), 1)
-	r.request(r.committed+1, []word{r.newWord(t, r.committed+1, false, r.newMW())}, "loads")
-	r.writeRow(t, n, r.newWord(t, n, true, mistypedMW))
+	r.request(r.committed+1, []word{newWord(t, r.committed+1, false, r.newMW())}, "loads")
+	r.writeRow(t, n, newWord(t, n, true, mistypedMW))
 	if r.chance(2) {
 		r.request(r.committed+1, nil, "loads")
 	}
@@ -351,7 +313,7 @@ func (r *randomRun) dispatch() {
 	if !r.cut && !r.chance(4) {
 		r.mend()
 		for _, t := range r.needed(n) {
-			r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
+			r.writeRow(t, n, newWord(t, n, true, r.newMW()))
 		}
 		r.settle()
 	}
@@ -367,11 +329,11 @@ func (r *randomRun) dispatch() {
 		r.settle()
 	}
 	if t := (thing{list: "ratings", id: 1}); made && !r.cut && r.chance(3) { // too late for this interval's bid
-		r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
+		r.writeRow(t, n, newWord(t, n, true, r.newMW()))
 		r.settle()
 	}
 	if made {
-		r.saved, r.bids[n], r.unnamed = bid.Saved, bid, [2]bool{}
+		r.saved, r.bids[n], r.bidOn = bid.Saved, bid, r.layouts[0]
 	}
 	r.pass()
 	if !r.cut && r.chance(8) { // it dies before it hears of the outcome
@@ -390,7 +352,10 @@ func (r *randomRun) pass() {
 
 func (r *randomRun) bid(n uint64) (savedBid, bool) {
 	data, dated := r.Open(n)
-	sitsOut := r.clashes || r.lost || len(r.needed(n)) > 0
+	sitsOut := r.lost || len(r.needed(n)) > 0
+	if last := r.bids[r.saved.Covered]; last.mayBeGone && len(r.unnamed(n)) > 0 { // nothing may show what that bid had
+		sitsOut = sitsOut || data == nil
+	}
 	if problem := r.Status().Problem; (data == nil) != sitsOut || sitsOut && problem == "" {
 		r.Fatalf("the region sits out interval %d: %t, want %t (%s)", n, data == nil, sitsOut, problem)
 	}
@@ -439,19 +404,17 @@ func (r *randomRun) readBack() {
 func (r *randomRun) readAhead() {
 	r.mend()
 	n := r.soon()
-	if then := r.foreseen(n); !then.clashes {
-		read, err := r.Read(n)
-		r.check(err)
-		if got, want := figuresOf(read.InForce), then.inForce(n); !maps.Equal(got, want) {
-			r.Fatalf("interval %d is to have %v, want %v", n, got, want)
-		}
+	read, err := r.Read(n)
+	r.check(err)
+	if got, want := figuresOf(read.InForce), r.foreseen(n).inForce(n); !maps.Equal(got, want) {
+		r.Fatalf("interval %d is to have %v, want %v", n, got, want)
 	}
 	if words := r.foreseen(grid.MaxID).passedOver(); len(words) > 0 && len(r.Warnings().Equipment) == 0 {
 		r.Fatalf("there is no warning that %+v do not count", words)
 	}
 	for i, l := range r.layouts[1:] {
-		then, moves := r.foreseen(l.from), l.plants != r.layouts[i].plants || l.unit != r.layouts[i].unit
-		if moves && (then.clashes || len(then.needed(l.from)) > 0) && len(r.Warnings().Equipment) == 0 {
+		then, moves := r.foreseen(l.from), l.plants != r.layouts[i].plants
+		if moves && len(then.needed(l.from)) > 0 && len(r.Warnings().Equipment) == 0 {
 			r.Fatalf("there is no warning that the region would sit out interval %d", l.from)
 		}
 	}
@@ -463,7 +426,7 @@ func (r *randomRun) killWhileWriting() {
 	r.settle()
 	before, n, mw := r.words, r.soon(), r.newMW()
 	t := pick(r, r.at(n).things())
-	r.request(n, []word{r.newWord(t, n, false, mw)}, t.list)
+	r.request(n, []word{newWord(t, n, false, mw)}, t.list)
 	for range r.draw.IntN(5) {
 		r.step()
 	}
@@ -491,16 +454,9 @@ func (r *randomRun) move() {
 	r.restart()
 }
 
-// canMiss reports whether the vault may hear nothing of the next interval. A roster has only numbers,
-// so an agent that has missed one cannot tell what its unit or its product was.
-func (r *randomRun) canMiss() bool {
-	now, next := r.layouts[0], r.at(r.committed+2)
-	return now.unit == next.unit && now.product == next.product
-}
-
 // sleep has the agent down for some intervals, and perhaps for whole loans.
 func (r *randomRun) sleep() {
-	for left := r.draw.IntN(7); left > 0 && r.canMiss(); left-- {
+	for left := r.draw.IntN(7); left > 0; left-- {
 		r.Log("down in ", r.committed+1)
 		r.pass()
 	}
@@ -511,7 +467,7 @@ func (r *randomRun) sleep() {
 func (r *randomRun) bidCutOff() {
 	r.Log("cut")
 	r.cut = true
-	for left := r.draw.IntN(7); left > 0 && r.canMiss(); left-- {
+	for left := r.draw.IntN(7); left > 0; left-- {
 		r.dispatch()
 		r.settle()
 		r.unsent = append(r.unsent, r.committed)
@@ -544,7 +500,7 @@ func (r *randomRun) backUpOrRestore() {
 		if !slices.Equal(then.layouts, r.layouts) || !slices.Equal(rows, r.rows) {
 			return
 		}
-		r.request(900, []word{r.newWord(thing{list: "ratings", id: 1}, 900, false, r.newMW())}, "ratings")
+		r.request(900, []word{newWord(thing{list: "ratings", id: 1}, 900, false, r.newMW())}, "ratings")
 		r.settle()
 		r.Log("restore")
 		for n := committed + 1; n <= r.committed; n++ {

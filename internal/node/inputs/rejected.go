@@ -84,7 +84,7 @@ func (s *Store) earlierVerdict(j judgement) error {
 	s.folder.outOfBounds, s.folder.retryAfter = v.Since, v.RetryAfter
 	if s.notes[refusedKey] == nil && v.RetryAfter == 0 { // format 3's program noted no jumps
 		next := s.judged(j)
-		s.noteRefusals(s.checkFileBounds(next.filesAt, period{first: v.Since, last: grid.MaxID}.intervalsOf(next.files())))
+		s.noteRefusals(s.checkFileBounds(asTheyAre(next.files()), period{first: v.Since, last: grid.MaxID}.intervalsOf(next.files())))
 	}
 	return errors.New(v.Reason)
 }
@@ -92,13 +92,13 @@ func (s *Store) earlierVerdict(j judgement) error {
 // retryAfter is for files that are beyond a bound. If that is only for want of rows that begin later, it returns the
 // last interval before those. Otherwise it returns 0.
 func (s *Store) retryAfter(files proposal) uint64 {
-	bridges := map[*schedule.Schedule]*schedule.Schedule{}
+	bridges := map[*grid.Region]*schedule.Schedule{}
 	bridged := func(at uint64) *schedule.Schedule {
-		rows := files(at)
-		if bridges[rows] == nil {
-			bridges[rows] = s.at(at).bridge(s.filesAt(at), rows)
+		r := s.outlook.At(at).Region
+		if bridges[r] == nil {
+			bridges[r] = s.at(at).bridge(s.files(), files(at))
 		}
-		return bridges[rows]
+		return bridges[r]
 	}
 	if s.checkFileBounds(bridged, s.toCome(bridged(0))) != nil {
 		return 0
@@ -106,7 +106,7 @@ func (s *Store) retryAfter(files proposal) uint64 {
 	later := s.toCome(files(0))[1:]
 	i := sort.Search(len(later), func(i int) bool { // for the first in which the files need no bridge
 		n, at := later[i], uint64(later[i])
-		alone, helped := s.over(files(at), at, at), s.over(bridged(at), at, at)
+		alone, helped := s.over(files(at), s.base, at), s.over(bridged(at), s.base, at)
 		with, err := s.base.With(helped.Inputs(s.base, n))
 		without, errWithout := s.base.With(alone.Inputs(s.base, n))
 		return err == nil && errWithout == nil && s.checkStep(with, without, n-1, n, bridged(at).Inputs(s.base, n), n) == nil

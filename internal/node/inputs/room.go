@@ -86,9 +86,9 @@ func (s *Store) ration(next *contents) error {
 }
 
 func (c *contents) changedLists(next *contents) (changed [listCount]bool) {
-	for _, key := range []string{givenClaimsKey, filedClaimsKey} {
-		was := c.claimed(key)
-		for n, in := range next.claimed(key) {
+	for _, source := range [][2]map[uint64]packed{{c.requested(), next.requested()}, {c.filed, next.filed}} {
+		was := source[0]
+		for n, in := range source[1] {
 			for i, encoded := range in.encoded {
 				changed[i] = changed[i] || encoded != nil && !bytes.Equal(encoded, was[n].encoded[i])
 			}
@@ -102,7 +102,7 @@ func (s *Store) switches(next *contents) bool {
 	first := max(s.past()+1, s.reached())
 	for n := first; !s.isPlan(n); n++ {
 		r := s.outlook.At(n).Region
-		if !slices.Equal(running(r, s.inForce(r, n, s.given)), running(r, next.inForce(r, n, next.given))) {
+		if !slices.Equal(running(r, s.inForce(r, n)), running(r, next.inForce(r, n))) {
 			return true
 		}
 	}

@@ -182,7 +182,7 @@ func TestRowsThatWaitAreNamedOnlyWhileTheyDo(t *testing.T) {
 	a.Expect(a.Put(1, 0, limitOf(6, 9)), nil)
 	a.NoteVault(vault.Status{Full: true})
 	a.Expect(a.WriteLoads("1,1,11\n6,1,16\n"), nil)
-	a.enrol(0, changed(unitAt(2)))
+	a.Expect(a.StartOnUnreadableVault(), nil)
 	a.Expect(a.Discard(), nil)
 	a.Expect(a.Poll(), nil)
 	expectWaiting := func(want bool) {

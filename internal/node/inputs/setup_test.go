@@ -48,7 +48,7 @@ func TestARunDropsNoFileOfAnAmendmentThatItHasNotHeardOf(t *testing.T) {
 	unaware := *a.Outlook()
 	expectKept := func(want bool) {
 		t.Helper()
-		if _, err := a.RegionFile(inputstest.TermsOf(next, 0).File); (err == nil) != want {
+		if _, err := a.RegionFile(inputstest.TermsOf(a.rosters[1].Region, 0).File); (err == nil) != want {
 			t.Fatalf("the file should be kept: %v, but got %v", want, err)
 		}
 	}
@@ -70,13 +70,13 @@ func TestARunDropsNoFileOfAnAmendmentFromAVaultOfFormat3sProgram(t *testing.T) {
 	a.Forget("newest-roster")
 	for range 2 {
 		a.Restart()
-		_, err := a.RegionFile(inputstest.TermsOf(next, 0).File)
+		_, err := a.RegionFile(inputstest.TermsOf(a.rosters[1].Region, 0).File)
 		a.Expect(err, nil)
 	}
 	a.Dispatch(1)
 	a.Expect(a.Put(2, 0, inputstest.Load(1, 12)), nil)
 	a.Restart()
-	if _, err := a.RegionFile(inputstest.TermsOf(next, 0).File); err == nil {
+	if _, err := a.RegionFile(inputstest.TermsOf(a.rosters[1].Region, 0).File); err == nil {
 		t.Error("a file that no roster has is kept for good")
 	}
 }

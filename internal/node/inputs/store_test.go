@@ -36,6 +36,8 @@ func TestAStoreThatIsNotCurrentAnswersNothing(t *testing.T) {
 
 func TestAVaultThatCannotBeDecodedIsNotTakenForAnEmptyOne(t *testing.T) {
 	f := newFixture(t)
+	f.Expect(f.Put(1, 0, LineOut), nil)
+	f.Expect(f.Discard(), inputs.ErrInvalid) // a request with a missing interval must not cancel every plan
 	f.Flush()
 	f.Vault.Write(vault.Change{Key: "api/1/tides", Value: []byte{0}})
 	if f.StartOn(TwoBuses(), f.Rules) == nil {

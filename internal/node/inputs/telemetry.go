@@ -38,7 +38,7 @@ func (s *Store) unreachable(interval uint64) (flagged []string) {
 		return nil
 	}
 	s = s.at(interval)
-	units, all := &grid.Region{Gens: s.base.Gens}, s.counting(interval, interval)
+	units, all := &grid.Region{Gens: s.base.Gens}, s.counting(s.base, interval)
 	data, err := units.WithUnchecked(all.Inputs(units, int(interval)))
 	if err != nil {
 		return nil

@@ -57,7 +57,7 @@ func (s *Store) whySitsOut() (awaited []string, why string) {
 	}
 	switch {
 	case why != "" || s.unusable == nil:
-	case s.state == misfit:
+	case s.state == unreadable:
 		why = s.unusable.Error()
 	case errors.Is(s.unusable, grid.ErrUnpriced):
 		why = s.unusable.Error() + "; the region sits out until each has that from an offer or a curve"

@@ -78,7 +78,6 @@ func (s *Store) TakeWaiting(f Files) {
 	}
 	s.folder.waitedFor = view.past() + 1
 	if said := s.folder; j.err == nil && !j.same {
-		f.PassedOver = s.unclaimed()
 		_ = s.acceptFiles(f, j) // the status says that the rows still wait
 		s.folder = said
 	}

@@ -28,11 +28,13 @@ type decoder struct {
 	body   *io.LimitedReader
 	region *grid.Region
 	names  *grid.Directory
+	byKeys bool // see grid.FeedsUseKeys
 	err    error
 }
 
 func decodeInputs(body io.Reader, region *grid.Region, names *grid.Directory) (in grid.Inputs, err error) {
 	d := &decoder{body: &io.LimitedReader{R: body}, region: region, names: names}
+	d.byKeys = region.Register.FeedsUse == grid.FeedsUseKeys
 	d.json = jsontext.NewDecoder(d.body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // object names a duplicate
 	d.object("the body", func(list string) { d.list(list, &in) })
 	if d.err == nil {
@@ -190,6 +192,9 @@ func (e *entry) whole(name string) int {
 func (e *entry) reference(name string, index grid.Index) int {
 	text, named := e.values[name].(string)
 	if !named {
+		if e.d.byKeys && name != "bus" && e.has(name) { // a case gives its buses their own numbers
+			e.d.fail("%s.%s is a number, which may be a newer case's row: %w", e.what, name, inputs.ErrBareNumber)
+		}
 		return e.whole(name)
 	}
 	id, err := index.Find(text)

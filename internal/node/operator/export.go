@@ -35,5 +35,5 @@ func (c *Client) Export(ctx context.Context, interval uint64) (*document.Inputs,
 
 // DecodeInputs reads a body as the API does.
 func DecodeInputs(body io.Reader, region *grid.Region) (grid.Inputs, error) {
-	return decodeInputs(body, region, region.Names.Directory())
+	return decodeInputs(body, region, region.Directory())
 }

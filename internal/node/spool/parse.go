@@ -14,15 +14,10 @@ func listOf(file string) string { return strings.TrimSuffix(file, ".csv") }
 
 // Parse makes a request of some files, by name. Its sources have no generation yet.
 func Parse(contents map[string][]byte, networks schedule.Networks, timetable pool.Settings) inputs.Files {
-	files := inputs.Files{Sources: map[string]inputs.Source{}, Names: map[string][]string{}}
-	files.Rows, files.Former, files.Err = schedule.ParseRows(contents, networks, timetable.IntervalFrom)
+	files := inputs.Files{Sources: map[string]inputs.Source{}}
+	files.Rows, files.Bare, files.Err = schedule.ParseRows(contents, networks, timetable.IntervalFrom)
 	for name, text := range contents {
-		format := schedule.FormatOf(name)
-		source := inputs.Source{Digest: sha256.Sum256(text), Ended: format.Ended(text)}
-		if name != "loads.csv" { // a bus has no other identity than its number
-			source.Numbered, files.Names[listOf(name)] = format.Equipment(text)
-		}
-		files.Sources[listOf(name)] = source
+		files.Sources[listOf(name)] = inputs.Source{Digest: sha256.Sum256(text), Ended: schedule.FormatOf(name).Ended(text)}
 	}
 	return files
 }

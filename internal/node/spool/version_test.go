@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
-	"tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/disk"
 )
 
@@ -72,13 +71,9 @@ func TestAFileThatNeverReachedTheVaultDoesNotOutrankAnotherFolders(t *testing.T)
 
 func TestADiscardedFileCountsOnlyOnceItIsWrittenAgain(t *testing.T) {
 	const outage = "interval,branch,status\n1,1,0\n"
-	f, renumbered := newFixture(t), inputstest.TwoBuses()
+	f := newFixture(t)
 	f.Expect(f.WriteFile("outages.csv", outage), nil)
-	renumbered.Buses[0].ID, renumbered.Lines[0].From = 3, 3
-	renumbered.Buses[1].ID, renumbered.Lines[0].To, renumbered.Gens[0].Bus = 4, 4, 4
-	if f.StartOn(renumbered, f.Rules) == nil {
-		t.Fatal("the outage fits another line")
-	}
+	f.Expect(f.StartOnUnreadableVault(), nil)
 	f.Expect(f.WriteFile("outages.csv", outage+"2,1,0\n"), nil)
 	f.Expect(f.WriteFile("ratings.csv", "interval,branch,rate_a,rate_c\n1,1,5,5\n"), nil)
 	f.Expect(f.Discard(), nil)

@@ -35,26 +35,6 @@ func (l NameList) Of(id int) string {
 	return ""
 }
 
-// Renamed makes the changes from was to is, wherever the names are still those of was.
-func (n *Names) Renamed(was, is Names) Names {
-	return Names{n.Buses.renamed(was.Buses, is.Buses), n.Gens.renamed(was.Gens, is.Gens), n.Branches.renamed(was.Branches, is.Branches)}
-}
-
-func (l NameList) renamed(was, is NameList) (all NameList) {
-	for _, n := range l {
-		if n.Name != was.Of(n.ID) {
-			all = append(all, n)
-		}
-	}
-	for _, n := range is {
-		if l.Of(n.ID) == was.Of(n.ID) {
-			all = append(all, n)
-		}
-	}
-	all.Sort()
-	return all
-}
-
 // Equal reports whether two sets of names are the same.
 func (n *Names) Equal(m *Names) bool {
 	return slices.Equal(n.Buses, m.Buses) && slices.Equal(n.Gens, m.Gens) && slices.Equal(n.Branches, m.Branches)

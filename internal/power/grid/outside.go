@@ -234,6 +234,15 @@ func outsideModel(networks []Outside, loads []Load) string {
 	return hex.EncodeToString(h.Sum(nil)[:16])
 }
 
+// Gateways has each of the region's buses that is a gateway of an outside network.
+func (r *Region) Gateways() map[int]bool {
+	buses := map[int]bool{}
+	for bus := range exportsAt(r.Outside) {
+		buses[bus] = true
+	}
+	return buses
+}
+
 // OutsideModel is the Model of the region's outside networks, or empty if it has none.
 func (r *Region) OutsideModel() string {
 	if len(r.Outside) == 0 {

@@ -34,11 +34,14 @@ type equipment struct {
 	held        map[int]bool // the links that have an end outside the pool
 	outside     map[int]bool // networks
 	names       *grid.Directory
-	aliases     map[int]int // the true number, by the one that a former name leads to
+	byKeys      bool // see grid.FeedsUseKeys
 }
 
-func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, 0, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, map[int]bool{}, names.Directory(), map[int]int{}}
+func newEquipment(owner string, names *grid.Directory, interfaces []grid.LimitedInterface) *equipment {
+	e := &equipment{
+		owner: owner, names: names, buses: map[int]bool{}, gens: map[int]bool{}, branches: map[int]error{},
+		interfaces: map[int]grid.LimitedInterface{}, links: map[int]grid.Link{}, held: map[int]bool{}, outside: map[int]bool{},
+	}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}
@@ -46,8 +49,8 @@ func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInte
 }
 
 func equipmentOf(r *grid.Region) *equipment {
-	e := newEquipment(fmt.Sprintf("region %d", r.ID), &r.Names, r.Interfaces)
-	e.region = r.ID
+	e := newEquipment(fmt.Sprintf("region %d", r.ID), r.Directory(), r.Interfaces)
+	e.region, e.byKeys = r.ID, r.Register.FeedsUse == grid.FeedsUseKeys
 	for _, b := range r.Buses {
 		e.buses[b.ID] = true
 	}
@@ -69,8 +72,28 @@ func equipmentOf(r *grid.Region) *equipment {
 	return e
 }
 
+// addRetired lets rows be about what a region no longer has. A feed keeps its old rows, and may lag behind the model.
+func (e *equipment) addRetired(r *grid.Region) {
+	for _, entry := range r.Register.Buses {
+		e.buses[entry.ID] = true
+	}
+	for _, entry := range r.Register.Gens {
+		e.gens[entry.ID] = true
+	}
+	for _, entry := range r.Register.Branches {
+		if _, known := e.branches[entry.ID]; !known {
+			e.branches[entry.ID] = nil
+		}
+	}
+	for _, entry := range r.Register.Links {
+		if _, known := e.links[entry.ID]; !known {
+			e.links[entry.ID] = grid.CaseLink{ID: entry.ID, From: 1, To: 2, MinMW: -grid.MaxMW, MaxMW: grid.MaxMW}.Between(1, 1)
+		}
+	}
+}
+
 func equipmentOfCase(c *grid.Case) *equipment {
-	e := newEquipment("the case", &c.Names, c.Interfaces)
+	e := newEquipment("the case", c.Names.Directory(), c.Interfaces)
 	for _, b := range c.Buses {
 		e.buses[b.ID] = true
 	}

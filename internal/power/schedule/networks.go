@@ -8,7 +8,7 @@ import (
 )
 
 // Networks lists the versions of a region that a row may be about. The one of the row's own interval comes first,
-// and decides the order of the others. A number or a name means what it does in the first that has it.
+// and decides the order of the others. A name means what it does in the first that has it.
 type Networks func(interval int) []*grid.Region
 
 // Always is the Networks of a region that never changes.
@@ -24,15 +24,10 @@ func (networks Networks) equipment() func(interval int) *equipment {
 		if byFirst[all[0]] == nil {
 			e := equipmentOf(all[0])
 			for _, r := range all[1:] {
-				e = e.orElse(r)
+				e.add(r, all[0])
 			}
-			for _, r := range all[1:] {
-				former := grid.Names{
-					Buses:    e.alias(r.Names.Buses, e.names.Bus),
-					Gens:     e.alias(r.Names.Gens, e.names.Gen),
-					Branches: e.alias(r.Names.Branches, e.names.Branch),
-				}
-				e.names = e.names.OrElse(former.Directory())
+			for _, r := range all {
+				e.addRetired(r)
 			}
 			byFirst[all[0]] = e
 		}
@@ -40,50 +35,43 @@ func (networks Networks) equipment() func(interval int) *equipment {
 	}
 }
 
-// orElse returns the equipment with whatever else a region has.
-func (e *equipment) orElse(r *grid.Region) *equipment {
-	both := equipmentOf(r)
-	names := grid.Names{
-		Buses:    unnumbered(r.Names.Buses, e.buses),
-		Gens:     unnumbered(r.Names.Gens, e.gens),
-		Branches: unnumbered(r.Names.Branches, e.branches),
-	}
-	both.names = e.names.OrElse(names.Directory())
-	maps.Copy(both.buses, e.buses)
-	maps.Copy(both.gens, e.gens)
-	maps.Copy(both.branches, e.branches)
-	maps.Copy(both.interfaces, e.interfaces)
-	maps.Copy(both.links, e.links)
-	maps.Copy(both.held, e.held)
-	maps.Copy(both.outside, e.outside)
-	return both
+// add gives the equipment of a region whatever else another version has.
+func (e *equipment) add(version, region *grid.Region) {
+	other := equipmentOf(withoutReusedNames(version, region))
+	e.names = e.names.OrElse(other.names)
+	addMissing(e.buses, other.buses)
+	addMissing(e.gens, other.gens)
+	addMissing(e.branches, other.branches)
+	addMissing(e.interfaces, other.interfaces)
+	addMissing(e.links, other.links)
+	addMissing(e.held, other.held)
+	addMissing(e.outside, other.outside)
 }
 
-// unnumbered leaves out the names whose numbers are taken, since those may stand for something else.
-func unnumbered[V any](names grid.NameList, taken map[int]V) grid.NameList {
-	return slices.DeleteFunc(slices.Clone(names), func(n grid.Name) bool {
-		_, is := taken[n.ID]
-		return is
-	})
+func addMissing[V any](to, from map[int]V) {
+	maps.Copy(from, to)
+	maps.Copy(to, from)
 }
 
-// alias returns the names that an index lacks, each with a number that nothing has.
-func (e *equipment) alias(names grid.NameList, known grid.Index) (former grid.NameList) {
-	isFree := func(id int) bool {
-		_, isBranch := e.branches[id]
-		inUse := isBranch || e.gens[id] || e.buses[id]
-		return !inUse && e.aliases[id] == 0
+// withoutReusedNames is for a version from before format 5, whose numbers may have gone to other equipment since.
+// It leaves out the names of whatever is not where the region has that number.
+func withoutReusedNames(version, region *grid.Region) *grid.Region {
+	if version.Register.Edition != "" {
+		return version
 	}
-	free := grid.MaxID
-	for _, n := range names {
-		if _, err := known.Find(n.Name); err == nil {
-			continue
+	kept := *version
+	for _, k := range grid.Kinds {
+		places := map[int][2]int{}
+		for _, p := range region.Places(k) {
+			places[p.ID] = p.At
 		}
-		for !isFree(free) {
-			free--
+		reused := map[int]bool{}
+		for _, p := range version.Places(k) {
+			at, listed := places[p.ID]
+			reused[p.ID] = listed && at != p.At
 		}
-		e.aliases[free] = n.ID
-		former = append(former, grid.Name{ID: free, Name: n.Name})
+		names := kept.Names.Of(k)
+		*names = slices.DeleteFunc(slices.Clone(*names), func(n grid.Name) bool { return reused[n.ID] })
 	}
-	return former
+	return &kept
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
@@ -48,7 +49,7 @@ func Files() (names []string) {
 // Parse reads one region's own files, given by name; one that is missing is nil.
 // Every row must be valid, and about that region's equipment.
 func Parse(files map[string][]byte, region *grid.Region) (*Schedule, error) {
-	return newSchedule(Always(region).equipment(), nil, given(files))
+	return (&reader{equipmentIn: Always(region).equipment()}).read(given(files))
 }
 
 // A source passes each row of one of the files to add.
@@ -70,15 +71,23 @@ func Read(dir string, c *grid.Case, outside []int) (*Schedule, error) {
 		e.outside[id] = true
 	}
 	read := func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) }
-	return newSchedule(func(int) *equipment { return e }, nil, read)
+	return (&reader{equipmentIn: func(int) *equipment { return e }}).read(read)
 }
 
-func newSchedule(equipmentIn func(interval int) *equipment, rows map[int]*grid.Inputs, files source) (*Schedule, error) {
-	r := &reader{Schedule: new(Schedule), curves: map[curveKey]grid.Curve{}, rows: rows}
+func (r *reader) read(files source) (*Schedule, error) {
+	r.Schedule, r.curves = new(Schedule), map[curveKey]grid.Curve{}
 	read := func(f csvfile.Format, add func([]float64) error) error {
-		names := func(row []float64) *grid.Directory { return equipmentIn(int(row[0])).names }
+		about, named := strings.Split(f.Header, ",")[1], false
+		names := func(row []float64) *grid.Directory {
+			named = true
+			return r.equipmentIn(int(row[0])).names
+		}
 		return files(f.NamingByRow(names), func(row []float64) error {
-			r.equipment = equipmentIn(int(row[0]))
+			r.equipment = r.equipmentIn(int(row[0]))
+			if r.byKeys && !named && (about == "gen" || about == "branch") {
+				r.bare = append(r.bare, BareRow{f.Name, int(row[0]), int(row[1])})
+			}
+			named = false
 			return add(row)
 		})
 	}
@@ -103,6 +112,9 @@ type reader struct {
 	*equipment                         // of the row that is being read
 	curves     map[curveKey]grid.Curve // the points read so far
 	rows       map[int]*grid.Inputs    // nil unless they are wanted
+
+	equipmentIn func(interval int) *equipment
+	bare        []BareRow
 }
 
 type curveKey struct{ interval, gen int }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
@@ -16,37 +15,25 @@ type Rows map[int]grid.Inputs
 // MaxIntervals bounds Rows, each of whose intervals takes far more memory than a row does. It is over a year's worth.
 const MaxIntervals = 1 << 17
 
-// ParseRows is Parse for whoever keeps the rows themselves. intervalOf, unless it is nil, reads an interval that is not a number.
-// former has the rows under a name from another version of the region, whose number stands for something else.
-func ParseRows(files map[string][]byte, networks Networks, intervalOf func(string) (uint64, error)) (rows, former Rows, err error) {
-	equipmentIn, someAreFormer := networks.equipment(), false
-	only := func(wantsFormer bool) source {
-		return func(f csvfile.Format, add func([]float64) error) error {
-			if intervalOf != nil {
-				f = csvfile.WithWords(f, "interval", intervalOf)
-			}
-			about := strings.Split(f.Header, ",")[1]
-			return given(files)(f, func(row []float64) error {
-				id := equipmentIn(int(row[0])).aliases[int(row[1])]
-				isFormer := id != 0 && slices.Contains([]string{"bus", "gen", "branch"}, about)
-				if isFormer {
-					row[1], someAreFormer = float64(id), true
-				}
-				if isFormer != wantsFormer {
-					return nil
-				}
-				return add(row)
-			})
-		}
-	}
-	rows, err = rowsOf(only(false), equipmentIn)
-	if err == nil && someAreFormer {
-		former, err = rowsOf(only(true), equipmentIn)
-	}
-	return rows, former, err
+// A BareRow gives a generator or a branch by its number, though the region's file says that its feeds use keys.
+type BareRow struct {
+	File         string
+	Interval, ID int
 }
 
-func rowsOf(files source, equipmentIn func(interval int) *equipment) (Rows, error) {
+// ParseRows is Parse for whoever keeps the rows themselves. intervalOf, unless it is nil, reads an interval that is not a number.
+func ParseRows(files map[string][]byte, networks Networks, intervalOf func(string) (uint64, error)) (Rows, []BareRow, error) {
+	r := &reader{equipmentIn: networks.equipment()}
+	rows, err := r.readRows(func(f csvfile.Format, add func([]float64) error) error {
+		if intervalOf != nil {
+			f = csvfile.WithWords(f, "interval", intervalOf)
+		}
+		return given(files)(f, add)
+	})
+	return rows, r.bare, err
+}
+
+func (r *reader) readRows(files source) (Rows, error) {
 	kept := map[int]*grid.Inputs{}
 	bounded := func(f csvfile.Format, add func([]float64) error) error {
 		return files(f, func(row []float64) error {
@@ -58,7 +45,8 @@ func rowsOf(files source, equipmentIn func(interval int) *equipment) (Rows, erro
 			return add(row)
 		})
 	}
-	if _, err := newSchedule(equipmentIn, kept, bounded); err != nil {
+	r.rows = kept
+	if _, err := r.read(bounded); err != nil {
 		return nil, err
 	}
 	rows := make(Rows, len(kept))

@@ -124,6 +124,28 @@ func (r *Reader) entryAt(v Volume, i int) *Entry {
 // At is as for an Archive.
 func (r *Reader) At(head Ref) (map[string][]byte, error) { return r.mapAt(head, r.recall) }
 
+// Last returns the map after the newest whole write on the disk, or nil if the key opens none.
+func (r *Reader) Last() (map[string][]byte, error) {
+	if err := r.Relist(); err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	volumes := r.listed
+	r.mu.Unlock()
+	for i := range slices.Backward(volumes) {
+		var last Ref
+		for w, err := range r.from(volumes[i:i+1], 0) {
+			if err == nil {
+				last = w.Ref
+			}
+		}
+		if !last.IsZero() {
+			return r.At(last)
+		}
+	}
+	return nil, nil
+}
+
 func (r *Reader) recall(last Ref) (Write, error) {
 	r.mu.Lock()
 	known, found := r.opened[last]
