@@ -1,0 +1,187 @@
+package register
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A bus has no figures to be known by, and cases seldom renumber one. So it goes by its number, unless its name
+// or its branches speak against that.
+
+// A spoke is one branch of a bus.
+type spoke struct {
+	far   int // the bus at its other end, as the case numbers it
+	build string
+}
+
+// busMatching has the branches of each bus.
+type busMatching struct {
+	*matching
+	*table
+	spokes     map[*piece][]spoke
+	byLastCase map[int]*piece // the known buses, by their numbers in the last case
+}
+
+func (m *matching) matchBuses() {
+	b := busMatching{matching: m, table: m.fill(grid.BusKind), spokes: map[*piece][]spoke{}, byLastCase: map[int]*piece{}}
+	b.addFarBuses()
+	for _, p := range slices.Concat(b.known, b.rows) {
+		p.readName(grid.BusKind, nil)
+	}
+	for _, p := range b.known {
+		if rival := b.byLastCase[p.inCase]; rival == nil || rival.retired {
+			b.byLastCase[p.inCase] = p
+		}
+	}
+	b.addSpokes(m.old, b.byID)
+	b.addSpokes(m.next, b.byCase)
+
+	m.takeAnswers(b.table)
+	pairAlike(b.known, b.rows, mridOf)
+	m.pairByNumber(b.table)
+	for _, row := range only(b.rows, isOpen) {
+		if p := b.byLastCase[row.inCase]; p != nil && p.open() && row.couldBe(p) && row.key != "" && row.key == p.key {
+			pair(p, row)
+		}
+	}
+	b.followNames()
+	b.keepNumbers()
+	b.placeTheRest()
+	m.number(b.table)
+	for _, row := range b.rows {
+		m.far[row.id] = row.far
+	}
+	m.findParents()
+}
+
+// addFarBuses adds the other ends of ties and links. A bus that changes hands is far in one file, and near in the other.
+func (b *busMatching) addFarBuses() {
+	for _, id := range farBuses(b.old) {
+		p := b.byID[id]
+		if p == nil {
+			p = &piece{id: id, inCase: id}
+			b.known, b.byID[id] = append(b.known, p), p
+		}
+		at := slices.IndexFunc(b.old.Register.FarBuses, func(e grid.Entry) bool { return e.ID == id })
+		if at >= 0 {
+			p.inCase = b.old.Register.FarBuses[at].InCase
+		}
+		p.far, p.retired = true, true
+	}
+	for _, id := range farBuses(b.next) {
+		row := &piece{inCase: id, far: true}
+		b.rows, b.byCase[id] = append(b.rows, row), row
+	}
+}
+
+func farBuses(r *grid.Region) []int {
+	far := map[int]bool{}
+	for _, listed := range slices.Concat(r.Places(grid.BranchKind), r.Places(grid.LinkKind)) {
+		for _, bus := range listed.At {
+			if !r.Has(grid.BusKind, bus) {
+				far[bus] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(far))
+}
+
+func (b *busMatching) addSpokes(file *grid.Region, buses map[int]*piece) {
+	for _, listed := range file.Places(grid.BranchKind) {
+		from, to, branch := buses[listed.At[0]], buses[listed.At[1]], file.Branch(listed.ID)
+		build := digest(branch.MWPerRad, branch.Resistance)
+		b.spokes[from] = append(b.spokes[from], spoke{to.inCase, build})
+		b.spokes[to] = append(b.spokes[to], spoke{from.inCase, build})
+	}
+}
+
+// keepsABranch is true of a bus that has none to keep.
+func (b *busMatching) keepsABranch(p, row *piece) bool {
+	kept := func(was spoke) bool {
+		return slices.ContainsFunc(b.spokes[row], func(is spoke) bool { return is.far == was.far || is.build == was.build })
+	}
+	return len(b.spokes[p]) == 0 || slices.ContainsFunc(b.spokes[p], kept)
+}
+
+func (b *busMatching) builds(p *piece) (all []string) {
+	for _, s := range b.spokes[p] {
+		all = append(all, s.build)
+	}
+	slices.Sort(all)
+	return all
+}
+
+// followNames is for rows that have the name of a bus with another number.
+func (b *busMatching) followNames() {
+	had, has := group(only(b.known, isListed), keyOf), group(b.rows, keyOf)
+	for _, row := range only(b.rows, isOpen) {
+		named := only(had[row.key], func(p *piece) bool { return p.open() && row.couldBe(p) })
+		if len(named) == 0 {
+			continue
+		}
+		p, numbered := named[0], b.byLastCase[row.inCase]
+		unique := len(had[row.key]) == 1 && len(has[row.key]) == 1
+		numbersFree := numbered == nil && b.byCase[p.inCase] == nil
+		if unique && (numbersFree || slices.Equal(b.builds(p), b.builds(row))) {
+			pair(p, row)
+			continue
+		}
+		if numbered != nil && numbered.open() {
+			named = append(named, numbered)
+		}
+		b.askWhich(b.table, row, "Its name was that of a bus with another number.", named...)
+	}
+}
+
+func (b *busMatching) keepNumbers() {
+	for _, row := range only(b.rows, isOpen) {
+		p := b.byLastCase[row.inCase]
+		if p == nil || !p.open() || !row.couldBe(p) {
+			continue
+		}
+		renamed := p.key != "" && row.key != "" && p.key != row.key
+		switch {
+		case p.retired && renamed:
+			b.askWhich(b.table, row, "Its number was that of a bus with another name.", p)
+		case !p.far && !row.far && !b.keepsABranch(p, row):
+			b.askWhich(b.table, row, "It has none of the branches that its number had.", append(b.vanishedLike(row), p)...)
+		default:
+			pair(p, row)
+		}
+	}
+}
+
+// vanishedLike lists the unmatched buses that had a branch like one of the row's.
+func (b *busMatching) vanishedLike(row *piece) []*piece {
+	builds := b.builds(row)
+	return only(b.known, func(p *piece) bool {
+		if !p.open() || p.far != row.far || !row.couldBe(p) {
+			return false
+		}
+		return slices.ContainsFunc(b.spokes[p], func(s spoke) bool { return slices.Contains(builds, s.build) })
+	})
+}
+
+// placeTheRest is for rows whose numbers are new to the region.
+func (b *busMatching) placeTheRest() {
+	foreign := b.foreign(b.table)
+	for id, p := range foreign {
+		b.busOwners[id] = p.owner
+	}
+	for _, row := range only(b.rows, isOpen) {
+		theirs := foreign[row.inCase]
+		if theirs != nil && b.byID[theirs.id] == nil {
+			theirs.readName(grid.BusKind, nil)
+			if cmp.Or(row.key, theirs.key) != cmp.Or(theirs.key, row.key) {
+				b.askWhich(b.table, row, "Its number is that of another region's bus, with another name.", theirs)
+			} else {
+				row.id, row.owner, row.settled = theirs.id, theirs.owner, true
+			}
+		} else if vanished := b.vanishedLike(row); len(vanished) > 0 {
+			b.askWhich(b.table, row, "It has a branch like that of a bus which has gone.", vanished...)
+		}
+	}
+}

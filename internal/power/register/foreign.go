@@ -1,0 +1,92 @@
+package register
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Foreign is what a roster or an enrolment shows of another region's equipment.
+type Foreign struct {
+	Kind   grid.Kind
+	ID     int
+	Region int
+	Name   string
+	At     [2]int // zero for a line, whose ends are not public
+}
+
+// foreign has the pieces of one kind that other regions have enrolled, by number.
+func (m *matching) foreign(t *table) map[int]*piece {
+	all := map[int]*piece{}
+	for _, f := range m.Foreign {
+		if f.Kind != t.kind || isEquivalent(f.Kind, f.ID) {
+			continue
+		}
+		if all[f.ID] == nil || f.Name != "" { // only one end names a tie
+			all[f.ID] = &piece{id: f.ID, inCase: f.ID, at: f.At, name: f.Name, owner: f.Region}
+		}
+	}
+	return all
+}
+
+func (m *matching) foreignOwner(k grid.Kind, id int) int {
+	if at := slices.IndexFunc(m.Foreign, func(f Foreign) bool { return f.Kind == k && f.ID == id }); at >= 0 {
+		return m.Foreign[at].Region
+	}
+	return 0
+}
+
+// adopt gives the rows that are left the numbers under which other regions have them: what changes hands,
+// and a new tie that the neighbour has enrolled first.
+func (m *matching) adopt(t *table) {
+	rows := only(t.rows, isOpen)
+	if len(rows) == 0 {
+		return
+	}
+	var theirs []*piece
+	for id, p := range m.foreign(t) {
+		if own := t.byID[id]; own == nil || own.open() && own.retired {
+			p.readName(t.kind, m.tables[grid.BusKind].idOf)
+			theirs = append(theirs, p)
+		}
+	}
+	slices.SortFunc(theirs, func(a, b *piece) int { return a.id - b.id })
+	named, placed, here := group(theirs, keyOf), group(theirs, (*piece).place), group(rows, (*piece).place)
+	taken := func(row *piece, p *piece) {
+		row.id, row.owner, row.settled, p.settled = p.id, p.owner, true, true
+		if own := t.byID[p.id]; own != nil {
+			pair(own, row)
+		}
+		if p.at != [2]int{} && p.opposes(row) && !row.oneWay {
+			row.turned = true
+		}
+	}
+	for _, row := range rows {
+		former := m.formerOwner(row)
+		samePlace := func(p *piece) bool {
+			return p.open() && (p.place() == row.place() || p.at == [2]int{} && p.owner == former)
+		}
+		byName, byPlace := only(named[row.key], samePlace), only(placed[row.place()], isOpen)
+		byRow := only(theirs, func(p *piece) bool { return p.id == row.inCase && samePlace(p) })
+		inTheirRows := slices.EqualFunc(placed[row.place()], here[row.place()], func(p, r *piece) bool { return p.id == r.inCase })
+		switch {
+		case len(byName) == 1:
+			taken(row, byName[0])
+		case inTheirRows:
+			taken(row, byRow[0])
+		case len(byPlace) == 1 && len(here[row.place()]) == 1:
+			taken(row, byPlace[0])
+		case len(byPlace) > 0 || former != 0 && t.kind == grid.BranchKind && !row.keyed:
+			m.askWhich(t, row, "Another region may have had it. If so, give its number there.", append(byRow, byPlace...)...)
+		}
+	}
+}
+
+// formerOwner is the region that has enrolled every bus of a row, or 0.
+func (m *matching) formerOwner(row *piece) int {
+	owner := m.busOwners[row.at[0]]
+	if row.at[1] != 0 && m.busOwners[row.at[1]] != owner {
+		return 0
+	}
+	return owner
+}

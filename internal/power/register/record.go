@@ -1,0 +1,145 @@
+package register
+
+import (
+	"reflect"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// entryOf is the newest record of a known piece, with the name that it last had.
+func (m *matching) entryOf(k grid.Kind, id int) grid.Entry {
+	for _, file := range m.files {
+		if file.Has(k, id) || file.IsRetired(k, id) {
+			e := file.Register.Entry(k, id)
+			e.Keys, e.Yields = withKey(e.Keys, file.Names.Of(k).Of(id)), slices.Clone(e.Yields)
+			return e
+		}
+	}
+	return grid.Entry{ID: id}
+}
+
+// withKey returns a copy of some keys that ends with another.
+func withKey(keys []string, key string) []string {
+	keys = withoutKey(keys, key)
+	if key == "" {
+		return keys
+	}
+	return append(keys, key)
+}
+
+func withoutKey(keys []string, key string) []string {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(other string) bool { return other == key })
+	if len(keys) == 0 {
+		return nil
+	}
+	return keys
+}
+
+// record writes the register's entries for one kind.
+func (m *matching) record(t *table) {
+	var entries grid.Entries
+	add := func(e grid.Entry) {
+		if !reflect.DeepEqual(e, grid.Entry{ID: e.ID}) {
+			entries = append(entries, e)
+		}
+	}
+	remodelled := m.remodelled(t.kind)
+	for _, row := range t.rows {
+		if row.far {
+			m.recordFar(row)
+			continue
+		}
+		e := m.entryFor(t.kind, row)
+		if remodelled[row.id] {
+			e.InputsFrom = m.From
+		}
+		add(e)
+	}
+	for _, listed := range m.Region.Places(t.kind) {
+		if e := m.old.Register.Entry(t.kind, listed.ID); isEquivalent(t.kind, e.ID) {
+			if remodelled[e.ID] {
+				e.InputsFrom = m.From
+			}
+			add(e)
+		}
+	}
+	for _, p := range t.known {
+		neverOwn := p.far && !m.old.IsRetired(t.kind, p.id)
+		if neverOwn || m.Region.Has(t.kind, p.id) {
+			continue
+		}
+		e := m.entryOf(t.kind, p.id)
+		e.Retired = &grid.Retired{At: slices.DeleteFunc(slices.Clone(p.at[:]), func(bus int) bool { return bus == 0 }), Figures: p.figures}
+		add(e)
+	}
+	slices.SortFunc(entries, func(a, b grid.Entry) int { return a.ID - b.ID })
+	*m.Region.Register.Of(t.kind) = entries
+}
+
+func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
+	e := m.entryOf(k, row.id)
+	e.Keys, e.Retired = withoutKey(withKey(e.Keys, row.name), m.Region.Names.Of(k).Of(row.id)), nil
+	if row.mrid != "" {
+		e.MRID = row.mrid
+	}
+	if !m.numbered {
+		e.InCase = row.renumberedFrom()
+	}
+	if m.old.Has(k, row.id) {
+		return e
+	}
+	isLoadOrUnit := k == grid.BusKind || k == grid.GenKind
+	e.Transferred = m.comesFrom(k, row) != 0
+	e.Added = isLoadOrUnit && !e.Transferred && (row.match == nil || e.Added || m.IsAway(k, row.id))
+	if e.Transferred || m.IsAway(k, row.id) {
+		e.InputsFrom = m.From
+	}
+	return e
+}
+
+// comesFrom is the other region from which a row that is new to this one changes hands, or 0.
+func (m *matching) comesFrom(k grid.Kind, row *piece) int {
+	if k == grid.BusKind {
+		return m.busOwners[row.id]
+	}
+	if m.isShared(row) && m.formerOwner(row) == 0 { // a tie that the neighbour has only enrolled first
+		return 0
+	}
+	return row.owner
+}
+
+func (p *piece) renumberedFrom() int {
+	if p.inCase == p.id {
+		return 0
+	}
+	return p.inCase
+}
+
+func (m *matching) recordFar(row *piece) {
+	e := grid.Entry{ID: row.id, InCase: row.renumberedFrom()}
+	if m.numbered && row.match != nil {
+		e.InCase = row.match.renumberedFrom()
+	}
+	if e.InCase != 0 {
+		m.Region.Register.FarBuses = append(m.Region.Register.FarBuses, e)
+	}
+}
+
+// remodelled marks what stands for the networks outside the pool, in either file, if their model has changed.
+// A gateway's load adds up with the other members' only under the model that it was given for.
+func (m *matching) remodelled(k grid.Kind) map[int]bool {
+	marked := map[int]bool{}
+	if m.old.OutsideModel() == m.Region.OutsideModel() {
+		return marked
+	}
+	for _, r := range []*grid.Region{m.old, m.Region} {
+		for _, l := range r.LoopFlow() {
+			marked[l.Bus] = k == grid.BusKind
+		}
+		for _, listed := range r.Places(k) {
+			marked[listed.ID] = marked[listed.ID] || isEquivalent(k, listed.ID)
+		}
+	}
+	return marked
+}
