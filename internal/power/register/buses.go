@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -59,7 +60,7 @@ func (m *matching) matchBuses() {
 
 // addFarBuses adds the other ends of ties and links. A bus that changes hands is far in one file, and near in the other.
 func (b *busMatching) addFarBuses() {
-	for _, id := range farBuses(b.old) {
+	for _, id := range slices.Sorted(maps.Keys(farBuses(b.old))) {
 		p := b.byID[id]
 		if p == nil {
 			p = &piece{id: id, inCase: id}
@@ -71,22 +72,24 @@ func (b *busMatching) addFarBuses() {
 		}
 		p.far, p.retired = true, true
 	}
-	for _, id := range farBuses(b.next) {
-		row := &piece{inCase: id, far: true}
+	regions := farBuses(b.next)
+	for _, id := range slices.Sorted(maps.Keys(regions)) {
+		row := &piece{inCase: id, far: true, owner: regions[id]}
 		b.rows, b.byCase[id] = append(b.rows, row), row
 	}
 }
 
-func farBuses(r *grid.Region) []int {
-	far := map[int]bool{}
-	for _, listed := range slices.Concat(r.Places(grid.BranchKind), r.Places(grid.LinkKind)) {
-		for _, bus := range listed.At {
-			if !r.Has(grid.BusKind, bus) {
-				far[bus] = true
-			}
-		}
+// farBuses has the region of each.
+func farBuses(r *grid.Region) map[int]int {
+	regions := map[int]int{}
+	for _, t := range r.Ties {
+		regions[t.From], regions[t.To] = t.Neighbour, t.Neighbour
 	}
-	return slices.Sorted(maps.Keys(far))
+	for _, l := range r.InputLinks() {
+		regions[l.From], regions[l.To] = l.FromRegion, l.ToRegion
+	}
+	maps.DeleteFunc(regions, func(bus, _ int) bool { return r.Has(grid.BusKind, bus) })
+	return regions
 }
 
 func (b *busMatching) addSpokes(file *grid.Region, buses map[int]*piece) {
@@ -167,21 +170,28 @@ func (b *busMatching) vanishedLike(row *piece) []*piece {
 
 // placeTheRest is for rows whose numbers are new to the region.
 func (b *busMatching) placeTheRest() {
-	foreign := b.foreign(b.table)
+	foreign, members := b.table.foreign, map[int]bool{}
 	for id, p := range foreign {
-		b.busOwners[id] = p.owner
+		b.busOwners[id], members[p.owner] = p.owner, true
+		p.readName(grid.BusKind, nil)
 	}
+	unknown := only(slices.Collect(maps.Values(foreign)), func(p *piece) bool { return b.byID[p.id] == nil })
+	slices.SortFunc(unknown, func(a, b *piece) int { return a.id - b.id })
+	named := group(unknown, keyOf)
 	for _, row := range only(b.rows, isOpen) {
-		theirs := foreign[row.inCase]
-		if theirs != nil && b.byID[theirs.id] == nil {
-			theirs.readName(grid.BusKind, nil)
-			if cmp.Or(row.key, theirs.key) != cmp.Or(theirs.key, row.key) {
-				b.askWhich(b.table, row, "Its number is that of another region's bus, with another name.", theirs)
-			} else {
-				row.id, row.owner, row.settled = theirs.id, theirs.owner, true
-			}
-		} else if vanished := b.vanishedLike(row); len(vanished) > 0 {
-			b.askWhich(b.table, row, "It has a branch like that of a bus which has gone.", vanished...)
+		row.name = cmp.Or(row.name, b.BusNames.Of(row.inCase))
+		row.readName(grid.BusKind, nil)
+		theirs, vanished := foreign[row.inCase], b.vanishedLike(row)
+		switch isTheirs := theirs != nil && b.byID[theirs.id] == nil; {
+		case isTheirs && (row.key == theirs.key || row.key == "" || theirs.key == ""):
+			row.id, row.settled = theirs.id, true
+		case isTheirs:
+			b.askWhich(b.table, row, "Its number is that of another region's bus, with another name.", append(named[row.key], theirs)...)
+		case row.far && members[row.owner]:
+			why := fmt.Sprintf("A tie or a link ends at it, and region %d has enrolled no such bus.", row.owner)
+			b.askWhich(b.table, row, why, append(named[row.key], vanished...)...)
+		case len(vanished) > 0:
+			b.askWhich(b.table, row, "It has a branch like that of a bus which has gone.", append(vanished, named[row.key]...)...)
 		}
 	}
 }

@@ -61,8 +61,8 @@ func (m *matching) listChanges(t *table) {
 		switch p := row.match; {
 		case m.old.Has(k, row.id):
 			m.listDifferences(k, p, at)
-		case m.comesFrom(k, row) != 0:
-			m.note(IsTransferred, k, row.id, "%s", strings.TrimSpace(fmt.Sprint(describePlace(at), " of region ", m.comesFrom(k, row))))
+		case m.comesFrom(row) != 0:
+			m.note(IsTransferred, k, row.id, "%s", strings.TrimSpace(fmt.Sprint(describePlace(at), " of region ", m.comesFrom(row))))
 		case m.IsAway(k, row.id):
 			m.note(IsBack, k, row.id, "without its inputs from before interval %d", m.From)
 		default:

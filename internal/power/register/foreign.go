@@ -29,13 +29,6 @@ func (m *matching) foreign(t *table) map[int]*piece {
 	return all
 }
 
-func (m *matching) foreignOwner(k grid.Kind, id int) int {
-	if at := slices.IndexFunc(m.Foreign, func(f Foreign) bool { return f.Kind == k && f.ID == id }); at >= 0 {
-		return m.Foreign[at].Region
-	}
-	return 0
-}
-
 // adopt gives the rows that are left the numbers under which other regions have them: what changes hands,
 // and a new tie that the neighbour has enrolled first.
 func (m *matching) adopt(t *table) {
@@ -43,9 +36,13 @@ func (m *matching) adopt(t *table) {
 	if len(rows) == 0 {
 		return
 	}
+	answered := map[int]bool{}
+	for _, row := range t.rows {
+		answered[row.id] = true
+	}
 	var theirs []*piece
-	for id, p := range m.foreign(t) {
-		if own := t.byID[id]; own == nil || own.open() && own.retired {
+	for id, p := range t.foreign {
+		if own := t.byID[id]; !answered[id] && (own == nil || own.open() && own.retired) {
 			p.readName(t.kind, m.tables[grid.BusKind].idOf)
 			theirs = append(theirs, p)
 		}
@@ -53,12 +50,9 @@ func (m *matching) adopt(t *table) {
 	slices.SortFunc(theirs, func(a, b *piece) int { return a.id - b.id })
 	named, placed, here := group(theirs, keyOf), group(theirs, (*piece).place), group(rows, (*piece).place)
 	taken := func(row *piece, p *piece) {
-		row.id, row.owner, row.settled, p.settled = p.id, p.owner, true, true
+		row.id, row.settled, p.settled = p.id, true, true
 		if own := t.byID[p.id]; own != nil {
 			pair(own, row)
-		}
-		if p.at != [2]int{} && p.opposes(row) && !row.oneWay {
-			row.turned = true
 		}
 	}
 	for _, row := range rows {

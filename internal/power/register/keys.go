@@ -22,8 +22,11 @@ func (m *matching) name(t *table) {
 	needsKeys := m.Region.Register.FeedsUse == grid.FeedsUseKeys && (t.kind == grid.GenKind || t.kind == grid.BranchKind)
 	for _, row := range t.rows {
 		name := row.name
-		if p := row.match; p != nil && (name == "" || row.turned && row.keyed && row.key == p.key) {
-			name = p.name // "205-101-1" would belie the direction that the branch keeps
+		if row.turned && row.keyed {
+			name = turnedName(name) // "205-101-1" would belie the direction that the branch keeps
+		}
+		if name == "" && row.match != nil {
+			name = row.match.name
 		}
 		if name == "" && needsKeys {
 			name = newKey(row, inUse)

@@ -4,7 +4,7 @@
 //
 // A row is a piece of equipment as the new case has it. In reading order:
 //
-//	piece.go       what is compared
+//	piece.go       what is compared, and raw_names.go: what a name from a RAW file says
 //	buses.go       which bus each row is, and equipment.go: which unit, branch or link
 //	foreign.go     rows that another region has enrolled
 //	numbers.go     the numbers of what is new
@@ -33,6 +33,8 @@ type Options struct {
 	InCase func(k grid.Kind, id int) bool
 	// MRIDs are the lasting identifiers of the case's rows, if its format has any.
 	MRIDs grid.Names
+	// BusNames are those of the whole case, for the far ends of ties.
+	BusNames grid.NameList
 	// Interfaces is the pool's map.
 	Interfaces []grid.Interface
 	// Uses describes whatever relies on a piece of equipment, such as a planned outage. That is not retired unasked.
@@ -92,7 +94,7 @@ func Match(old, next *grid.Region, o Options) (Result, error) {
 	if old.ID != next.ID {
 		return Result{}, fmt.Errorf("the file is of region %d, and not of region %d", next.ID, old.ID)
 	}
-	for _, stage := range []func(){m.matchBuses, m.matchEquipment, m.write} {
+	for _, stage := range []func(){m.matchBuses, m.matchEquipment, m.numberEquipment, m.write} {
 		stage()
 		if m.err != nil || len(m.Questions) > 0 {
 			return Result{Questions: m.Questions}, m.err
@@ -105,12 +107,15 @@ func Match(old, next *grid.Region, o Options) (Result, error) {
 	return m.Result, nil
 }
 
-// write makes the next file, once every row is known. What the operator must still accept is asked on the way.
-func (m *matching) write() {
+func (m *matching) numberEquipment() {
 	for _, k := range grid.Kinds[1:] {
 		m.number(&m.tables[k])
 		m.orient(&m.tables[k])
 	}
+}
+
+// write makes the next file, once every row is known. What the operator must still accept is asked on the way.
+func (m *matching) write() {
 	m.rewrite()
 	m.rewriteInterfaces()
 	m.askOfFeeds()

@@ -47,6 +47,11 @@ func (m *matching) number(t *table) {
 			}
 		}
 	}
+	for _, row := range t.rows {
+		if !m.old.Has(t.kind, row.id) {
+			row.theirs = t.foreign[row.id]
+		}
+	}
 }
 
 func (m *matching) isShared(row *piece) bool { return m.far[row.at[0]] || m.far[row.at[1]] }
@@ -72,17 +77,33 @@ func spareNumber(k grid.Kind, row *piece, try int) int {
 func (m *matching) orient(t *table) {
 	for _, row := range t.rows {
 		p := row.match
-		switch {
-		case p == nil || t.kind == grid.GenKind:
-		case row.sharesEnd(p):
+		if row.theirs != nil && (p == nil || row.theirs.at != [2]int{}) {
+			p = row.theirs
+		}
+		if p == nil || t.kind == grid.GenKind || row.oneWay {
+			continue
+		}
+		if p.at == [2]int{} { // another region's line, whose ends are public only in a name from a RAW file
+			named, bus := namedEnds(p.name), m.tables[grid.BusKind].idOf
+			if guess := (&piece{at: [2]int{bus(named[0]), bus(named[1])}}); guess.place() == row.place() {
+				p = guess
+			}
+		}
+		if row.sharesEnd(p) {
 			row.turned = row.opposes(p)
-		case !row.oneWay:
-			row.turned = Turned == m.ask(Question{Topic: Direction, Kind: t.kind, Number: row.inCase,
-				Subject: "direction of " + rowSubject(t.kind, row.inCase),
-				Text:    fmt.Sprintf("Both ends of %s have moved. Which way does it now run?", describe(t.kind, p.id, p)),
-				Choices: []Choice{
-					{Same, fmt.Sprintf("bus %d takes the place of %d", row.at[0], p.at[0])},
-					{Turned, fmt.Sprintf("bus %d takes the place of %d", row.at[1], p.at[0])}}})
+		} else {
+			row.turned = m.askOfDirection(t, row, p) == Turned
 		}
 	}
+}
+
+func (m *matching) askOfDirection(t *table, row, was *piece) string {
+	text := fmt.Sprintf("Which way does %s count its flow? It was %s, and both its ends have moved.",
+		label(t.kind, row.id, row.name), describePlace(was.at))
+	if was.at == [2]int{} {
+		text = fmt.Sprintf("Which way has region %d counted the flow of %s?", was.owner, label(t.kind, row.id, row.name))
+	}
+	return m.ask(Question{Topic: Direction, Kind: t.kind, Number: row.inCase, Text: text,
+		Subject: "direction of " + rowSubject(t.kind, row.inCase),
+		Choices: []Choice{{Same, describePlace(row.at)}, {Turned, describePlace([2]int{row.at[1], row.at[0]})}}})
 }

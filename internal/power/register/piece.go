@@ -3,13 +3,10 @@ package register
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"hash/fnv"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -29,11 +26,12 @@ type piece struct {
 
 	retired bool
 	far     bool // a bus that the region only has a tie or a link to
-	owner   int  // the other region that has enrolled it, if any
+	owner   int  // the other region that has enrolled it, or in which a far bus lies
 	oneWay  bool // a link that is another thing when it is turned round
 
 	match   *piece
-	settled bool // an answer or a question has dealt with it, so no rule may
+	theirs  *piece // what a row is in another region's enrolment
+	settled bool   // an answer or a question has dealt with it, so no rule may
 	turned  bool
 }
 
@@ -65,6 +63,8 @@ type table struct {
 	rows   []*piece // ascending by their numbers in this one
 	byID   map[int]*piece
 	byCase map[int]*piece // of the rows
+	// foreign has what other regions have enrolled, by number.
+	foreign map[int]*piece
 }
 
 // idOf is the permanent number of what the case has under a number.
@@ -83,6 +83,7 @@ func isEquivalent(k grid.Kind, id int) bool { return k != grid.BusKind && id >= 
 func (m *matching) fill(k grid.Kind) *table {
 	t := &m.tables[k]
 	*t = table{kind: k, byID: map[int]*piece{}, byCase: map[int]*piece{}}
+	t.foreign = m.foreign(t)
 	for i, file := range m.files {
 		for _, p := range knownIn(file, k, t.byID) {
 			p.retired = p.retired || i > 0
@@ -90,12 +91,13 @@ func (m *matching) fill(k grid.Kind) *table {
 		}
 	}
 	slices.SortStableFunc(t.known, func(a, b *piece) int { return a.inCase - b.inCase })
+	sums := sumsOf(m.next)
 	for _, listed := range m.next.Places(k) {
 		if isEquivalent(k, listed.ID) {
 			continue
 		}
 		buses := &m.tables[grid.BusKind]
-		row := pieceOf(m.next, k, listed.ID, [2]int{buses.idOf(listed.At[0]), buses.idOf(listed.At[1])})
+		row := pieceOf(m.next, k, listed.ID, [2]int{buses.idOf(listed.At[0]), buses.idOf(listed.At[1])}, sums)
 		row.id, row.mrid = 0, cmp.Or(m.MRIDs.Of(k).Of(listed.ID), row.mrid)
 		t.rows, t.byCase[row.inCase] = append(t.rows, row), row
 	}
@@ -110,9 +112,10 @@ func newestFirst(files []*grid.Region) []*grid.Region {
 
 // knownIn lists the pieces of a file, retired or not, but for some.
 func knownIn(file *grid.Region, k grid.Kind, but map[int]*piece) (all []*piece) {
+	sums := sumsOf(file)
 	for _, listed := range file.Places(k) {
 		if but[listed.ID] == nil && !isEquivalent(k, listed.ID) {
-			p := pieceOf(file, k, listed.ID, listed.At)
+			p := pieceOf(file, k, listed.ID, listed.At, sums)
 			p.inCase = cmp.Or(file.Register.Entry(k, p.id).InCase, p.id)
 			all = append(all, p)
 		}
@@ -128,7 +131,34 @@ func knownIn(file *grid.Region, k grid.Kind, but map[int]*piece) (all []*piece) 
 	return all
 }
 
-func pieceOf(file *grid.Region, k grid.Kind, id int, at [2]int) *piece {
+// sumsOf lists the interfaces of each branch.
+func sumsOf(file *grid.Region) map[int][]grid.LimitedInterface {
+	sums := map[int][]grid.LimitedInterface{}
+	for _, f := range file.Interfaces {
+		for _, signed := range f.Branches {
+			sums[max(signed, -signed)] = append(sums[max(signed, -signed)], f)
+		}
+	}
+	return sums
+}
+
+// figuresIn are a branch's parts in some interfaces. They count among its figures, or twins could swap places in one.
+func figuresIn(sums []grid.LimitedInterface, branch int, forwards float64) (figures []float64) {
+	for _, f := range sums {
+		low, high := forwards*float64(f.MinMW), forwards*float64(f.MaxMW)
+		switch {
+		case f.IsAngleLimit():
+			figures = append(figures, min(low, high), max(low, high))
+		case slices.Contains(f.Branches, branch):
+			figures = append(figures, forwards*float64(f.ID))
+		default:
+			figures = append(figures, -forwards*float64(f.ID))
+		}
+	}
+	return figures
+}
+
+func pieceOf(file *grid.Region, k grid.Kind, id int, at [2]int, sums map[int][]grid.LimitedInterface) *piece {
 	p := &piece{id: id, inCase: id, at: at, name: file.Names.Of(k).Of(id), mrid: file.Register.Entry(k, id).MRID}
 	forwards := 1.0 // figures that have a direction are taken from the lower bus
 	if at[0] > at[1] {
@@ -142,7 +172,8 @@ func pieceOf(file *grid.Region, k grid.Kind, id int, at [2]int) *piece {
 	case grid.BranchKind:
 		b := file.Branch(id)
 		p.build = digest(b.MWPerRad, b.Resistance)
-		p.figures = digest(b.MWPerRad, b.Resistance, forwards*b.ShiftMW, b.LimitMW, b.EmergencyMW, b.AngleLimitMW, one(b.InService))
+		own := []float64{b.MWPerRad, b.Resistance, forwards * b.ShiftMW, b.LimitMW, b.EmergencyMW, b.AngleLimitMW, one(b.InService)}
+		p.figures = digest(append(own, figuresIn(sums[id], id, forwards)...)...)
 	case grid.LinkKind:
 		l := file.InputLink(id)
 		p.oneWay = l.Loss0MW != 0 || l.Loss1 != 0 || len(l.Curve) > 0 || file.Link(id) == nil
@@ -175,59 +206,6 @@ func digest(figures ...float64) string {
 		h.Write(binary.BigEndian.AppendUint32(nil, math.Float32bits(float32(cmp.Or(figure, 0)))))
 	}
 	return strconv.FormatUint(h.Sum64(), 36)
-}
-
-// These match what a RAW file calls a unit, a winding, a branch and a switch: see package casefile.
-var (
-	unitKey    = regexp.MustCompile(`^(\d+)-(.+)$`)
-	windingKey = regexp.MustCompile(`^(\d+)-(\d+)-(\d+)-(.+)/([123])$`)
-	branchKey  = regexp.MustCompile(`^(\d+)-(\d+)-(.+)$`)
-	switchKey  = regexp.MustCompile(`^(s\d+):(\d+)-(\d+)-(.+)$`)
-)
-
-// readName sets a piece's key. bus gives the permanent number of a bus that its name mentions.
-func (p *piece) readName(k grid.Kind, bus func(inCase int) int) {
-	forms := grid.NameForms(p.name)
-	if len(forms) == 0 {
-		return
-	}
-	p.key = forms[0]
-	if key := rawKey(k, forms[len(forms)-1], bus); key != "" {
-		p.key, p.keyed = key, true
-	}
-	if p.keyed && k == grid.BranchKind && len(forms) == 3 { // a unit's title is only its bus's name
-		p.title = forms[1]
-	}
-}
-
-// rawKey is empty if the text is not what a RAW file calls equipment.
-func rawKey(k grid.Kind, text string, bus func(int) int) string {
-	sorted := func(restate func(int) int, texts ...string) string {
-		var numbers []int
-		for _, digits := range texts {
-			n, _ := strconv.Atoi(digits)
-			numbers = append(numbers, restate(n))
-		}
-		slices.Sort(numbers)
-		return fmt.Sprint(numbers)
-	}
-	if part := unitKey.FindStringSubmatch(text); part != nil && k == grid.GenKind {
-		return sorted(bus, part[1]) + part[2]
-	}
-	if k != grid.BranchKind {
-		return ""
-	}
-	if part := windingKey.FindStringSubmatch(text); part != nil {
-		winding := strings.Index(" 123", part[5])
-		return sorted(bus, part[1:4]...) + part[4] + sorted(bus, part[winding])
-	}
-	if part := branchKey.FindStringSubmatch(text); part != nil {
-		return sorted(bus, part[1:3]...) + part[3]
-	}
-	if part := switchKey.FindStringSubmatch(text); part != nil {
-		return part[1] + sorted(func(node int) int { return node }, part[2:4]...) + part[4]
-	}
-	return ""
 }
 
 // group sorts pieces by some trait, and keeps their order. Those whose trait is zero are left out.

@@ -19,7 +19,7 @@ const (
 	Which Topic = iota
 	// Retiring asks whether a piece that is relied on has gone, which is Retired, or else for its row's number.
 	Retiring
-	// Direction asks whether a row, both of whose ends have moved, runs the Same way as before or is Turned.
+	// Direction asks whether the case has a row the Same way round as it has always been, or Turned.
 	Direction
 	// Redrawing asks whether an interface is to be as the Case has it, or as the Pool does.
 	Redrawing
@@ -127,10 +127,10 @@ func (m *matching) takeAnswers(t *table) {
 			m.pairAsAnswered(subject, t.byID[id], row)
 		case pinned[id]:
 			m.reject(subject, "another row has been given that number")
-		case m.Taken(t.kind, id) && m.foreignOwner(t.kind, id) == 0:
+		case !row.far && m.Taken(t.kind, id) && t.foreign[id] == nil:
 			m.reject(subject, "that number has stood for other equipment")
 		default: // another region's, or one that both ends of a new tie have agreed on
-			row.id, row.owner, row.settled, pinned[id] = id, m.foreignOwner(t.kind, id), true, true
+			row.id, row.settled, pinned[id] = id, true, true
 		}
 	}
 	for _, p := range t.known {

@@ -90,7 +90,7 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 		return e
 	}
 	isLoadOrUnit := k == grid.BusKind || k == grid.GenKind
-	e.Transferred = m.comesFrom(k, row) != 0
+	e.Transferred = m.comesFrom(row) != 0
 	e.Added = isLoadOrUnit && !e.Transferred && (row.match == nil || e.Added || m.IsAway(k, row.id))
 	if e.Transferred || m.IsAway(k, row.id) {
 		e.InputsFrom = m.From
@@ -99,14 +99,11 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 }
 
 // comesFrom is the other region from which a row that is new to this one changes hands, or 0.
-func (m *matching) comesFrom(k grid.Kind, row *piece) int {
-	if k == grid.BusKind {
-		return m.busOwners[row.id]
-	}
-	if m.isShared(row) && m.formerOwner(row) == 0 { // a tie that the neighbour has only enrolled first
+func (m *matching) comesFrom(row *piece) int {
+	if row.theirs == nil || m.isShared(row) && m.formerOwner(row) == 0 { // or the neighbour has only enrolled a tie first
 		return 0
 	}
-	return row.owner
+	return row.theirs.owner
 }
 
 func (p *piece) renumberedFrom() int {
