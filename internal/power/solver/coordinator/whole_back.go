@@ -269,6 +269,8 @@ func (b *wholeBack) Solve(pushesMW, paidMW []float64, untilted bool) []market.Br
 	return takeback.Rooms{Rows: slices.Collect(maps.Values(b.rooms)), UsesOf: b.roomsOf, Reprice: b.repriceRooms, Breaches: b.breaches}.Settle(b.movers)
 }
 
+func (b *wholeBack) SolveTilted(pushesMW, paidMW []float64) { b.Solve(pushesMW, paidMW, false) }
+
 func (b *wholeBack) KeepTilted(keep bool) {
 	b.tilted = nil
 	if keep {
