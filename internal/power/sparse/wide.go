@@ -153,6 +153,11 @@ func (v Vector) Drain(edges []Edge, potential Vector) {
 		if len(potential.Fine) > 0 {
 			drop.Fine += potential.Fine[e.From] - potential.Fine[e.To]
 		}
+		if Stiff(e.Weight) {
+			// Its whole flow can lie in the fine parts, whose sums are rounded. Its two ends would then
+			// lose different amounts, and a solve would carry the difference across the whole network.
+			drop = exactSum(drop.Coarse, drop.Fine)
+		}
 		flow := float64(drop.Coarse * e.Weight)
 		rest := math.FMA(drop.Coarse, e.Weight, -flow) + float64(drop.Fine*e.Weight)
 		from := exactSum(coarse[e.From], -flow)
