@@ -72,7 +72,7 @@ func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, op
 	var l net.Listener
 	err := r.load(party, log, open)
 	if err == nil {
-		l, err = listen(party.Config.Listen)
+		l, err = r.listen(party.Config.Listen)
 	}
 	if err != nil {
 		r.abort(err)
@@ -81,12 +81,14 @@ func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, op
 	r.running.Go(r.run)
 	r.running.Go(r.scrub)
 	r.running.Go(func() { r.abort(r.serve(r.ctx, l, r.lobby)) })
-	if next := listenAlso(party.NextListen, party.Config.Listen, listen, r.log.Logger); next != nil {
+	if next := listenAlso(party.NextListen, party.Config.Listen, r.listen, r.log.Logger); next != nil {
 		r.running.Go(func() { r.abort(r.serve(r.ctx, next, r.lobby)) })
 	}
 	r.running.Go(func() { warmUp(r.Pool().Current()) })
 	return r, nil
 }
+
+func (r *Replica) listen(address string) (net.Listener, error) { return listen(r.network, address) }
 
 func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error {
 	if !party.Config.Party.IsReplica() {
@@ -129,9 +131,11 @@ func (r *Replica) ServeAPI(handler gate.Handler) error {
 		return err
 	}
 	r.serveHTTP(r.port, l, certificate, handler, r.log.Logger)
-	safely := listen
+	safely := r.listen
 	if certificate == nil {
-		safely = func(address string) (net.Listener, error) { return listenLoopback(address, "set tls_cert and tls_key") }
+		safely = func(address string) (net.Listener, error) {
+			return listenLoopback(r.network, address, "set tls_cert and tls_key")
+		}
 	}
 	if next := listenAlso(r.party.NextAPI, r.party.Config.API, safely, r.log.Logger); next != nil {
 		r.serveHTTP(r.port, next, certificate, handler, r.log.Logger)

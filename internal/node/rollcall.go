@@ -96,6 +96,7 @@ func (c *rollCall) visit(ctx context.Context, replica *pool.Member) {
 func (c *rollCall) reach(ctx context.Context, replica *pool.Member) *transport.Link {
 	id, own := replica.Party.ID, &keys{self: c.party.Config.Party, ring: c.party.Keys}
 	lim := limitsFrom(pool.AgentRole, pool.AgentRole)
+	lim.Network = c.party.Network
 	lim.MaxFrameBytes, lim.ReadFramesPerSecond = len(message.Encode(new(message.Present))), 20
 	for turn := uint32(0); ctx.Err() == nil; turn++ {
 		address := cmp.Or(c.party.Config.Replicas[id], replica.Address)

@@ -7,18 +7,20 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestAnAgentDoesNotStartOnAnotherPoolsInputs(t *testing.T) {
-	old, agent := runningPool(t), pool.Agent(1)
-	old.stopAll()
-	old.start(agent) // its own pool's are taken
-	old.stop(agent)
-	t.Run("in a successor", func(t *testing.T) {
-		party := newPool(t, onDemand()).party(agent)
+	fakeclock.Test(t, func(t *testing.T) {
+		old, agent := runningPool(t), pool.Agent(1)
+		old.stopAll()
+		old.start(agent) // its own pool's are taken
+		old.stop(agent)
+
+		party := newPool(t, onDemand()).party(agent) // in a successor
 		check(os.RemoveAll(party.InputsDir()))
 		check(os.CopyFS(party.InputsDir(), os.DirFS(old.party(agent).InputsDir())))
 		check(os.Chmod(party.InputsDir()+"/"+spool.KeptDir, 0o700))

@@ -44,6 +44,7 @@ func (v *visitor) after(ctx context.Context, failure error, expected transport.K
 	v.count++
 	// Anyone could be at the address, so it gets no more room than an amendment takes.
 	lim := limitsFrom(pool.AgentRole, v.self.Role)
+	lim.Network = v.network
 	lim.MaxFrameBytes = message.LimitOf(v.pool.Load().Current(), message.Encode(new(message.Amendments))[0], v.replica).Bytes
 	if raw, err := transport.Visit(ctx, v.address, self, expected, lim); err == nil {
 		v.compareRosters(ctx, raw, v.replica)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/network"
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/sleep"
 )
@@ -82,6 +83,8 @@ type Limits struct {
 	// Format, if set, gives the format in which this end speaks. It is asked at each handshake.
 	Format func() int
 
+	// Network, if set, is what this end dials over, in place of TCP.
+	Network network.Network
 	// Uplink, if set, is the line that this link shares with others. Those with
 	// the same Share take one turn on it between them.
 	Uplink *gate.Uplink

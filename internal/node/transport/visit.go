@@ -15,7 +15,7 @@ import (
 // from links, so that someone who diverts a visit to another server cannot displace
 // this end's link there. likely is the key for which to knock.
 func Visit(ctx context.Context, addr string, self ed25519.PrivateKey, likely Key, lim Limits) (*Link, error) {
-	raw, err := connect(ctx, addr)
+	raw, err := connect(ctx, lim.Network, addr)
 	if err != nil {
 		return nil, err
 	}
