@@ -19,7 +19,7 @@ type pipe struct {
 	sync.Mutex
 	changed                    sync.Cond
 	data                       bytes.Buffer // all that has been written and not read
-	arrived int // how much of it may be read
+	arrived                    int          // how much of it may be read
 	readerClosed, writerClosed bool
 	readBy, writeBy            time.Time
 	writing                    bool // a write is under way, and another must not cut into it
