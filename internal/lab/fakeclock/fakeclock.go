@@ -1,7 +1,7 @@
 // Package fakeclock runs a test on the clock of testing/synctest, which moves only when every goroutine of the
 // test waits. A busy machine then makes no party late, and a wait of a minute costs only the work done in it.
 //
-// The test must use package memnet in place of sockets. Two things stop that clock for good: a goroutine
+// The test must use package testnet in place of sockets. Two things stop that clock for good: a goroutine
 // that never waits, such as a flood, and one that waits for a mutex whose holder sleeps.
 // Work takes no time on it, so it cannot show what anything costs.
 //
@@ -15,6 +15,10 @@ import (
 	"time"
 )
 
+// start is later than all that the real clock has dated: this process, the samples, and each file that a test writes.
+// So no comparison with such a date depends on the machine's speed. A test must itself date a file that is to look new.
+var start = time.Date(2050, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // lingering is how long a goroutine may outlast its test, to wait for a timeout. One that stays longer fails the test.
 const lingering = time.Minute
 
@@ -23,14 +27,18 @@ const lingering = time.Minute
 func Test(t *testing.T, body func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
-	if RealTime(t) {
+	Alone(t, body)
+}
+
+// Alone is Test with no other test beside it, for one that measures the whole process.
+func Alone(t *testing.T, body func(*testing.T)) {
+	t.Helper()
+	if realTime(t) {
 		body(t)
 		return
 	}
-	today := time.Now()
 	synctest.Test(t, func(t *testing.T) {
-		// The clock starts in the year 2000, before this process did and before any file or sample was written.
-		time.Sleep(time.Until(today))
+		time.Sleep(time.Until(start))
 		t.Cleanup(func() { time.Sleep(lingering) })
 		body(t)
 	})
@@ -42,15 +50,19 @@ func Run(t *testing.T, name string, body func(*testing.T)) {
 	t.Run(name, func(t *testing.T) { Test(t, body) })
 }
 
-// RealTime says whether a test's name claims the real clock.
-func RealTime(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestRealTime") }
+// Running says whether the caller is on a fake clock.
+func Running() bool {
+	now := time.Now()
+	return now == now.Round(0) // only the real clock has a monotonic reading
+}
+
+// realTime says whether a test's name claims the real clock.
+func realTime(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestRealTime") }
 
 // Require fails a test that is on the real clock and does not say so in its name. A harness with deadlines calls it.
 func Require(t testing.TB) {
 	t.Helper()
-	now := time.Now()
-	fake := now == now.Round(0) // only the real clock has a monotonic reading
-	if !fake && !RealTime(t) {
+	if !Running() && !realTime(t) {
 		t.Fatal("this test has deadlines: wrap its body in fakeclock.Test, or begin its name with TestRealTime")
 	}
 }

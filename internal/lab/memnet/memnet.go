@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"strconv"
 	"sync"
 	"syscall"
@@ -99,15 +98,6 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	l.waiting <- &conn{in: up, out: down, local: l.addr, remote: own}
 	return &conn{in: down, out: up, local: own, remote: l.addr}, nil
 }
-
-// Transport makes HTTP requests over this network. It dials for each, so it leaves no goroutine behind.
-func (n *Network) Transport() *http.Transport {
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return n.Dial(ctx, address) }
-	return &http.Transport{DialContext: dial, DisableKeepAlives: true}
-}
-
-// Client is an HTTP client with a Transport of its own.
-func (n *Network) Client() *http.Client { return &http.Client{Transport: n.Transport()} }
 
 type listener struct {
 	network *Network

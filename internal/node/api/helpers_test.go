@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -17,7 +16,9 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/lab/testnet"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/node/web"
 )
@@ -40,9 +41,10 @@ var (
 
 // A caller holds every exchange with a server to docs/openapi.yaml.
 type caller struct {
-	t     *testing.T
-	url   string
-	token string
+	t       *testing.T
+	network *testnet.Net
+	url     string
+	token   string
 	// passed is the operations that have answered with success.
 	passed map[string]bool
 }
@@ -64,7 +66,7 @@ func (c *caller) call(want int, method, path string, body []byte) []byte {
 	if err := openapi3filter.ValidateRequest(c.t.Context(), request); err != nil && want == http.StatusOK {
 		c.t.Fatalf("%s: openapi.yaml forbids the request: %v", path, err)
 	}
-	resp := must(http.DefaultClient.Do(req))
+	resp := must(c.network.HTTP.Do(req))
 	defer resp.Body.Close()
 	var answer []byte
 	if resp.Header.Get("Content-Type") != web.EventStream {
@@ -110,7 +112,7 @@ func decode[T any](data []byte) (v T) {
 func staged(t *testing.T, p *pooltest.Pool) (*apitest.Replica, *Server, *caller) {
 	replica := apitest.NewReplica(p)
 	s := New(Config{Replica: replica, ID: 1, Tokens: rights.NewTokens(rights.Grants{"own": rights.Administer})})
-	server := httptest.NewServer(s)
-	t.Cleanup(server.Close)
-	return replica, s, &caller{t: t, url: server.URL, passed: map[string]bool{}}
+	fakeclock.Require(t)
+	n := testnet.New(t)
+	return replica, s, &caller{t: t, network: n, url: n.Serve(s), passed: map[string]bool{}}
 }

@@ -6,7 +6,6 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/pooltest"
 )
 
@@ -23,79 +23,89 @@ func (c *caller) ask(method, path string, header ...string) *http.Response {
 	for pair := range slices.Chunk(header, 2) {
 		req.Header.Set(pair[0], pair[1])
 	}
-	resp := must(http.DefaultClient.Do(req))
+	resp := must(c.network.HTTP.Do(req))
 	c.t.Cleanup(func() { resp.Body.Close() })
 	return resp
 }
 
 func TestEachOperationTakesJustTheParametersThatItsDocumentLists(t *testing.T) {
-	p := pooltest.New(4, 2)
-	p.Save()
-	_, s, c := staged(t, p)
-	c.token = "own"
-	fill := strings.NewReplacer("{n}", "1", "{table}", "prices", "{digest}", strings.Repeat("0", 64), "{region}", "1")
-	for _, r := range s.routes() {
-		method, path, _ := strings.Cut(r.pattern, " ")
-		var listed []string
-		for _, parameter := range spec().Paths.Value(path).GetOperation(method).Parameters {
-			if parameter.Value.In == "query" {
-				listed = append(listed, parameter.Value.Name)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := pooltest.New(4, 2)
+		p.Save()
+		_, s, c := staged(t, p)
+		c.token = "own"
+		fill := strings.NewReplacer("{n}", "1", "{table}", "prices", "{digest}", strings.Repeat("0", 64), "{region}", "1")
+		for _, r := range s.routes() {
+			method, path, _ := strings.Cut(r.pattern, " ")
+			var listed []string
+			for _, parameter := range spec().Paths.Value(path).GetOperation(method).Parameters {
+				if parameter.Value.In == "query" {
+					listed = append(listed, parameter.Value.Name)
+				}
+			}
+			if strings.Join(listed, " ") != r.query {
+				t.Errorf("%s takes %q, and openapi.yaml lists %q", r.pattern, r.query, listed)
+			}
+			if strings.HasPrefix(path, "/v1/") {
+				c.call(400, method, fill.Replace(path)+"?interval=1", nil)
 			}
 		}
-		if strings.Join(listed, " ") != r.query {
-			t.Errorf("%s takes %q, and openapi.yaml lists %q", r.pattern, r.query, listed)
-		}
-		if strings.HasPrefix(path, "/v1/") {
-			c.call(400, method, fill.Replace(path)+"?interval=1", nil)
-		}
-	}
-	c.expect(400, "/v1/market/prices?from=", "a value")
+		c.expect(400, "/v1/market/prices?from=", "a value")
+	})
 }
 
 func TestAWrongMethodIsToldFromAWrongPath(t *testing.T) {
-	_, _, c := staged(t, pooltest.New(4, 2))
-	for request, want := range map[string]string{
-		"POST /v1/dispatch": "405 GET, HEAD", "PUT /v1/amendments": "405 GET, HEAD, POST", "GET /v1/intervals/1/open": "405 POST",
-		"POST /metrics": "405 GET, HEAD", "POST /v1/nothing": "404 ",
-	} {
-		method, path, _ := strings.Cut(request, " ")
-		resp := c.ask(method, path)
-		if got := fmt.Sprint(resp.StatusCode, " ", resp.Header.Get("Allow")); got != want {
-			t.Errorf("%s: %s", request, got)
+	fakeclock.Test(t, func(t *testing.T) {
+		_, _, c := staged(t, pooltest.New(4, 2))
+		for request, want := range map[string]string{
+			"POST /v1/dispatch": "405 GET, HEAD", "PUT /v1/amendments": "405 GET, HEAD, POST", "GET /v1/intervals/1/open": "405 POST",
+			"POST /metrics": "405 GET, HEAD", "POST /v1/nothing": "404 ",
+		} {
+			method, path, _ := strings.Cut(request, " ")
+			resp := c.ask(method, path)
+			if got := fmt.Sprint(resp.StatusCode, " ", resp.Header.Get("Allow")); got != want {
+				t.Errorf("%s: %s", request, got)
+			}
 		}
-	}
+	})
 }
 
 func TestAnAmendmentThatDeclaresTooGreatALengthIsRefusedBeforeItComes(t *testing.T) {
-	_, _, c := staged(t, pooltest.New(4, 2))
-	conn := must(net.Dial("tcp", strings.TrimPrefix(c.url, "http://")))
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(20 * time.Second))
-	fmt.Fprint(conn, "POST /v1/amendments HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100000000000\r\n\r\n")
-	if resp := must(http.ReadResponse(bufio.NewReader(conn), nil)); resp.StatusCode != 400 {
-		t.Error(resp.Status)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		_, _, c := staged(t, pooltest.New(4, 2))
+		conn := must(c.network.Dial(t.Context(), strings.TrimPrefix(c.url, "http://")))
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(20 * time.Second))
+		fmt.Fprint(conn, "POST /v1/amendments HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100000000000\r\n\r\n")
+		if resp := must(http.ReadResponse(bufio.NewReader(conn), nil)); resp.StatusCode != 400 {
+			t.Error(resp.Status)
+		}
+	})
 }
 
 func TestAStreamTellsAProxyNotToHoldItBack(t *testing.T) {
-	_, _, c := staged(t, pooltest.New(4, 2))
-	if header := c.ask("GET", "/v1/stream").Header; header.Get("X-Accel-Buffering") != "no" {
-		t.Error(header)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		_, _, c := staged(t, pooltest.New(4, 2))
+		if header := c.ask("GET", "/v1/stream").Header; header.Get("X-Accel-Buffering") != "no" {
+			t.Error(header)
+		}
+	})
 }
 
 func TestAnEventSourceIsNotDrivenAwayByARecoveringReplica(t *testing.T) {
-	p := pooltest.New(4, 2)
-	p.Save()
-	replica, _, c := staged(t, p)
-	replica.Change(func(s *apitest.State) { s.Recovering = true })
-	for _, resp := range []*http.Response{
-		c.ask("GET", "/v1/stream", "Last-Event-ID", "0"), c.ask("GET", "/v1/stream?from=1", "Accept", "text/event-stream"),
-	} {
-		if body := must(io.ReadAll(resp.Body)); resp.StatusCode != 200 || string(body) != "retry: 1000\n\n" {
-			t.Errorf("%s: %q", resp.Status, body)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := pooltest.New(4, 2)
+		p.Save()
+		replica, _, c := staged(t, p)
+		replica.Change(func(s *apitest.State) { s.Recovering = true })
+		for _, resp := range []*http.Response{
+			c.ask("GET", "/v1/stream", "Last-Event-ID", "0"), c.ask("GET", "/v1/stream?from=1", "Accept", "text/event-stream"),
+		} {
+			if body := must(io.ReadAll(resp.Body)); resp.StatusCode != 200 || string(body) != "retry: 1000\n\n" {
+				t.Errorf("%s: %q", resp.Status, body)
+			}
 		}
-	}
+	})
 }
 
 type writerFunc func([]byte) (int, error)
@@ -132,22 +142,27 @@ func TestAnAnswerHoldsNoCompressorWhileItIsSentAndUnzipsWithOrWithoutOne(t *test
 }
 
 func TestThereIsNoSeriesOfWhatThePoolNeverHad(t *testing.T) {
-	p := pooltest.New(4, 2)
-	p.Save()
-	_, _, c := staged(t, p)
-	c.get("/v1/regions/1/series?bus=1")
-	for _, path := range []string{"9/series", "1/series?bus=9999", "2/series?bus=1"} {
-		c.expect(404, "/v1/regions/"+path, `"not_found"`)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		p := pooltest.New(4, 2)
+		p.Save()
+		_, _, c := staged(t, p)
+		c.get("/v1/regions/1/series?bus=1")
+		for _, path := range []string{"9/series", "1/series?bus=9999", "2/series?bus=1"} {
+			c.expect(404, "/v1/regions/"+path, `"not_found"`)
+		}
+	})
 }
 
 func TestTheHeadOfAStreamLeavesItsConnectionFree(t *testing.T) {
-	_, _, c := staged(t, pooltest.New(4, 2))
-	probe := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}, Timeout: keepAlive} // which only ends a test that would hang
-	defer probe.CloseIdleConnections()
-	for range 2 {
-		if answer, err := probe.Head(c.url + "/v1/stream"); err != nil || answer.StatusCode != http.StatusOK {
-			t.Fatalf("got %v and %v", answer, err)
+	fakeclock.Test(t, func(t *testing.T) {
+		_, _, c := staged(t, pooltest.New(4, 2))
+		single := c.network.Transport()
+		single.MaxConnsPerHost = 1
+		probe := &http.Client{Transport: single, Timeout: keepAlive} // which only ends a test that would hang
+		for range 2 {
+			if answer, err := probe.Head(c.url + "/v1/stream"); err != nil || answer.StatusCode != http.StatusOK {
+				t.Fatalf("got %v and %v", answer, err)
+			}
 		}
-	}
+	})
 }

@@ -48,7 +48,7 @@ func serveTLS(t *testing.T, p *Port, h http.HandlerFunc) (ask func(path string) 
 	}
 }
 
-func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
+func TestRealTimeGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
 	p, polling, committed := NewPort(4, nil), make(chan struct{}, 100), make(chan struct{})
 	ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {
 		polling <- struct{}{}
@@ -71,7 +71,7 @@ func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
 }
 
 // Each of the crowd has its answer, or waits for news, before the next one comes.
-func TestAnIdleCrowdCannotDisplaceARequestFromItsOwnAddress(t *testing.T) {
+func TestRealTimeAnIdleCrowdCannotDisplaceARequestFromItsOwnAddress(t *testing.T) {
 	for _, path := range []string{"/answered", "/poll"} {
 		t.Run(path[1:], func(t *testing.T) {
 			p, begun, ready := NewPort(4, nil), make(chan struct{}), make(chan struct{})
@@ -125,7 +125,7 @@ func awaitBusy(t *testing.T, r *Room, want int) {
 	}
 }
 
-func TestClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
+func TestRealTimeClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
 	p, large := NewPort(64, nil), make([]byte, 16<<20)
 	p.guests.answers = NewRoom(2, 20*time.Millisecond)
 	var begun, ended atomic.Int32
@@ -150,7 +150,7 @@ func TestClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatIsGivenUpDoesNotLookWholeToACallerOfHTTP10(t *testing.T) {
+func TestRealTimeAnAnswerThatIsGivenUpDoesNotLookWholeToACallerOfHTTP10(t *testing.T) {
 	l, p := must(net.Listen("tcp", "127.0.0.1:0")), NewPort(4, nil)
 	var serving sync.WaitGroup
 	serving.Go(func() {

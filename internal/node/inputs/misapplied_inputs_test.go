@@ -68,7 +68,7 @@ func TestARestartDoesNotReopenAnIntervalThatWasBid(t *testing.T) {
 }
 
 // One row for each interval of a long schedule is a small file. It is checked whenever any file changes.
-func TestCheckingALongScheduleDoesNotHoldUpAnInterval(t *testing.T) {
+func TestRealTimeCheckingALongScheduleDoesNotHoldUpAnInterval(t *testing.T) {
 	longtest.Only(t)
 	const buses, intervals = 2000, 8 * 4032 // sixteen weeks, so that the check outlasts any hiccup of a busy machine
 	r := &grid.Region{ID: 7, Gens: []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 100, C1: 30}}}

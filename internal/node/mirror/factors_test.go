@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/lab/testnet"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/explain"
@@ -17,7 +19,8 @@ import (
 
 // explainedThrough asks a mirror for a price's parts, of replicas that each put a 9 before one field. It also asks an honest one.
 func explainedThrough(t *testing.T, altered [3]string) (got, honest *explain.Explanation) {
-	sites := apitest.Sites{1: apitest.NewSite(t), 2: apitest.NewSite(t), 3: apitest.NewSite(t)}
+	n := testnet.New(t)
+	sites := apitest.Sites{1: apitest.NewSiteOn(n), 2: apitest.NewSiteOn(n), 3: apitest.NewSiteOn(n)}
 	p := pooltest.Congested(func(m *pool.Member) {
 		if m.Party.IsReplica() {
 			m.API = sites[m.Party.ID].URL()
@@ -38,14 +41,9 @@ func explainedThrough(t *testing.T, altered [3]string) (got, honest *explain.Exp
 			})
 		})
 	}
-	m, err := New(t.Context(), Config{Pool: p.Pool})
-	if err != nil {
-		t.Fatal(err)
-	}
+	m := mirrorOf(t, p, sites)
 	ask := func(h http.Handler) (e *explain.Explanation) {
-		server := httptest.NewServer(h)
-		defer server.Close()
-		resp, err := http.Get(server.URL + path)
+		resp, err := n.HTTP.Get(n.Serve(h) + path)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -59,12 +57,14 @@ func explainedThrough(t *testing.T, altered [3]string) (got, honest *explain.Exp
 }
 
 func TestASplitNeedsAMajorityAndNoMajorityCanAlterWhatWasSigned(t *testing.T) {
-	for _, altered := range [][3]string{{"limit_mw"}, {2: "limit_mw"}, {"lmp", "lmp", "lmp"}, {"region", "region", "region"}} {
-		if got, honest := explainedThrough(t, altered); got.Split == nil || !reflect.DeepEqual(got, honest) {
-			t.Errorf("with %q altered, the price is explained as %+v, %+v", altered, got, got.Split)
+	fakeclock.Test(t, func(t *testing.T) {
+		for _, altered := range [][3]string{{"limit_mw"}, {2: "limit_mw"}, {"lmp", "lmp", "lmp"}, {"region", "region", "region"}} {
+			if got, honest := explainedThrough(t, altered); got.Split == nil || !reflect.DeepEqual(got, honest) {
+				t.Errorf("with %q altered, the price is explained as %+v, %+v", altered, got, got.Split)
+			}
 		}
-	}
-	if got, honest := explainedThrough(t, [3]string{"limit_mw", "energy"}); got.Split != nil || got.NoSplit == "" || got.Energy != honest.Energy {
-		t.Errorf("with no two replicas alike, the price is explained as %+v", got)
-	}
+		if got, honest := explainedThrough(t, [3]string{"limit_mw", "energy"}); got.Split != nil || got.NoSplit == "" || got.Energy != honest.Energy {
+			t.Errorf("with no two replicas alike, the price is explained as %+v", got)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -28,9 +29,11 @@ func TestNoAccountKeepsTheConsoleFromAnswering(t *testing.T) {
 }
 
 func TestTheFormatInForceIsNoReplicasWord(t *testing.T) {
-	f := newFixture(t)
-	f.until("a replica speaks", func() bool { return f.Findings().WordOf != "" }) // a staged one says 0
-	if format := f.Snapshot().Format; format != pool.NewestFormat {
-		t.Errorf("it shows format %d", format)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.until("a replica speaks", func() bool { return f.Findings().WordOf != "" }) // a staged one says 0
+		if format := f.Snapshot().Format; format != pool.NewestFormat {
+			t.Errorf("it shows format %d", format)
+		}
+	})
 }

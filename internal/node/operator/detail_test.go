@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -63,24 +64,26 @@ func TestARetryingFeedHidesNoEarlierRejection(t *testing.T) {
 }
 
 func TestAPasswordOpensOnlyItsOwnRegionsConsole(t *testing.T) {
-	s := newStaged(t)
-	for _, c := range []struct{ method, path, password, want string }{
-		{"GET", "/console/7/main.js", "ours", "page /main.js"},
-		{"GET", "/console/7/v1/region", "ours", `"pmax":100`},
-		{"GET", "/console/7/", "", "as the password"},
-		{"GET", "/console/7/v1/region", "theirs", "as the password"},
-		{"GET", "/console/8/../7/v1/region", "theirs", "as the password"},
-		{"PUT", "/v1/regions/7/inputs/1", "ours", "Bearer TOKEN"},
-	} {
-		req, _ := http.NewRequest(c.method, s.url+c.path, strings.NewReader("{}"))
-		req.SetBasicAuth("me", c.password)
-		resp, err := http.DefaultClient.Do(req)
-		s.Expect(err, nil)
-		body, _ := io.ReadAll(resp.Body)
-		if resp.Body.Close(); !strings.Contains(string(body), c.want) {
-			t.Errorf("%+v: %s", c, body)
+	fakeclock.Test(t, func(t *testing.T) {
+		s := newStaged(t)
+		for _, c := range []struct{ method, path, password, want string }{
+			{"GET", "/console/7/main.js", "ours", "page /main.js"},
+			{"GET", "/console/7/v1/region", "ours", `"pmax":100`},
+			{"GET", "/console/7/", "", "as the password"},
+			{"GET", "/console/7/v1/region", "theirs", "as the password"},
+			{"GET", "/console/8/../7/v1/region", "theirs", "as the password"},
+			{"PUT", "/v1/regions/7/inputs/1", "ours", "Bearer TOKEN"},
+		} {
+			req, _ := http.NewRequest(c.method, s.url+c.path, strings.NewReader("{}"))
+			req.SetBasicAuth("me", c.password)
+			resp, err := s.network.HTTP.Do(req)
+			s.Expect(err, nil)
+			body, _ := io.ReadAll(resp.Body)
+			if resp.Body.Close(); !strings.Contains(string(body), c.want) {
+				t.Errorf("%+v: %s", c, body)
+			}
 		}
-	}
+	})
 }
 
 // The store has read its vault, and the agent has yet to catch up and look the bid up there.

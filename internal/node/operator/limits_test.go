@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/docs"
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/grid"
@@ -86,10 +87,12 @@ func TestALongBodyThatIsValidIsTaken(t *testing.T) {
 }
 
 func TestAnUnknownQueryIsNotAnsweredAsIfItWereNotThere(t *testing.T) {
-	s := newStaged(t)
-	for _, path := range []string{"inputs", "inputs/1", "dispatch", "detail", "stream"} {
-		s.call(http.StatusBadRequest, "GET", "/v1/regions/7/"+path+"?interval=5", "ours", "")
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		s := newStaged(t)
+		for _, path := range []string{"inputs", "inputs/1", "dispatch", "detail", "stream"} {
+			s.call(http.StatusBadRequest, "GET", "/v1/regions/7/"+path+"?interval=5", "ours", "")
+		}
+	})
 }
 
 func TestMetricsNeedATokenFromAnotherMachine(t *testing.T) {
@@ -109,35 +112,37 @@ func TestBearerMayBeInSmallLetters(t *testing.T) {
 }
 
 func TestTheSchemaAllowsJustTheBodiesThatAreTaken(t *testing.T) {
-	s := newStaged(t)
-	for body, valid := range map[string]bool{
-		`{"loads": [{"bus": 1.0, "mw": 9}]}`:                      true,
-		`{"offers": [{"gen": 1, "status": false}]}`:               true,
-		`{"offers": [{"gen": 1, "c2": 0, "c1": 20}]}`:             true,
-		`{"offers": [{"gen": 1, "pmin": 0, "pmax": 9, "c1": 2}]}`: false,
-		`{"offers": [{"gen": 1, "pmax": 9}]}`:                     false,
-		`{"offers": [{"gen": 1}]}`:                                false,
-		`{"ratings": [{"branch": 1}]}`:                            false,
-		`{"interfaces": [{"interface": 5}]}`:                      false,
-		`{"curves": [{"gen": 1, "points": []}]}`:                  false,
-		`{"LOADS": []}`:                                           false,
-		`{"loads": [{"Bus": 1, "MW": 9}]}`:                        false,
-	} {
-		var value any
-		s.Expect(json.Unmarshal([]byte(body), &value), nil)
-		allowed := s.spec.Components.Schemas["Inputs"].Value.VisitJSON(value) == nil
-		w := s.answer(httptest.NewRequest(http.MethodPut, "/v1/regions/7/inputs/1", strings.NewReader(body)), "Bearer feed")
-		if allowed != valid || (w.Code == http.StatusNoContent) != valid {
-			t.Errorf("%s got %d, and the schema allows it: %t", body, w.Code, allowed)
+	fakeclock.Test(t, func(t *testing.T) {
+		s := newStaged(t)
+		for body, valid := range map[string]bool{
+			`{"loads": [{"bus": 1.0, "mw": 9}]}`:                      true,
+			`{"offers": [{"gen": 1, "status": false}]}`:               true,
+			`{"offers": [{"gen": 1, "c2": 0, "c1": 20}]}`:             true,
+			`{"offers": [{"gen": 1, "pmin": 0, "pmax": 9, "c1": 2}]}`: false,
+			`{"offers": [{"gen": 1, "pmax": 9}]}`:                     false,
+			`{"offers": [{"gen": 1}]}`:                                false,
+			`{"ratings": [{"branch": 1}]}`:                            false,
+			`{"interfaces": [{"interface": 5}]}`:                      false,
+			`{"curves": [{"gen": 1, "points": []}]}`:                  false,
+			`{"LOADS": []}`:                                           false,
+			`{"loads": [{"Bus": 1, "MW": 9}]}`:                        false,
+		} {
+			var value any
+			s.Expect(json.Unmarshal([]byte(body), &value), nil)
+			allowed := s.spec.Components.Schemas["Inputs"].Value.VisitJSON(value) == nil
+			w := s.answer(httptest.NewRequest(http.MethodPut, "/v1/regions/7/inputs/1", strings.NewReader(body)), "Bearer feed")
+			if allowed != valid || (w.Code == http.StatusNoContent) != valid {
+				t.Errorf("%s got %d, and the schema allows it: %t", body, w.Code, allowed)
+			}
 		}
-	}
-	if bytes.Contains(docs.AgentOpenAPI, []byte("<<:")) {
-		t.Error("OpenAPI is YAML 1.2, which has no merge key")
-	}
+		if bytes.Contains(docs.AgentOpenAPI, []byte("<<:")) {
+			t.Error("OpenAPI is YAML 1.2, which has no merge key")
+		}
+	})
 }
 
 // So does Python's urllib.
-func TestAClientThatSendsAllOfABadBodyBeforeItReadsGetsTheError(t *testing.T) {
+func TestRealTimeAClientThatSendsAllOfABadBodyBeforeItReadsGetsTheError(t *testing.T) {
 	f := newFixture(t)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	f.Expect(err, nil)

@@ -35,7 +35,7 @@ func (l stalledLedger) Excerpts(context.Context, int, uint64, uint64) ([]*docume
 	return nil, context.DeadlineExceeded
 }
 
-func TestAReadThatWaitsForTheReplicasHoldsNoneOfThePortsWorkers(t *testing.T) {
+func TestRealTimeAReadThatWaitsForTheReplicasHoldsNoneOfThePortsWorkers(t *testing.T) {
 	for _, path := range []string{"/v1/regions/7/inputs/5", "/v1/regions/7/exports/5"} {
 		screens := gate.Workers() + 1
 		replicas := stalledLedger{asked: make(chan struct{}, screens), released: make(chan struct{})}

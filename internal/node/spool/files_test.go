@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tieline.dev/tieline/internal/node/inputs"
@@ -88,37 +89,35 @@ func TestAFileThatIsSlowToReadDoesNotHoldUpAnInterval(t *testing.T) {
 }
 
 func TestAStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
-	const firstHalf = "interval,bus,mw\n1,1,80\n1,2,90\n2,1,81\n"
-	f := newFixture(t)
-	f.Expect(f.WriteLoads("1,1,80\n1,2,90\n"), nil)
-	f.Dispatch(1)
-	began, path, pause := time.Now(), filepath.Join(f.Folder, "loads.csv"), make(chan time.Duration)
-	f.PlaceFile("loads.csv", firstHalf)
-	go func() {
-		time.Sleep(spool.PollEvery / 10)
-		_ = os.WriteFile(path, []byte(firstHalf+"2,2,91\nend\n"), 0o600)
-		pause <- time.Since(began)
-	}()
-	f.Restart()
-	if <-pause < spool.PollEvery*9/10 { // or else the machine is so busy that the file did stand still
+	synctest.Test(t, func(t *testing.T) { // its clock is behind the kernel's, so every file has only just changed
+		const firstHalf = "interval,bus,mw\n1,1,80\n1,2,90\n2,1,81\n"
+		f := newFixture(t)
+		f.Expect(f.WriteLoads("1,1,80\n1,2,90\n"), nil)
+		f.Dispatch(1)
+		path := filepath.Join(f.Folder, "loads.csv")
+		f.PlaceFile("loads.csv", firstHalf)
+		go func() {
+			time.Sleep(spool.PollEvery / 10)
+			_ = os.WriteFile(path, []byte(firstHalf+"2,2,91\nend\n"), 0o600)
+		}()
+		f.Restart()
 		f.ExpectLoads(2, false, 81, 91)
-	}
+	})
 }
 
 func TestAFirstStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
-	const firstHalf = "interval,bus,mw\n1,1,80\n"
-	f := newFixture(t)
-	began, path, pause := time.Now(), filepath.Join(f.Folder, "loads.csv"), make(chan time.Duration)
-	f.PlaceFile("loads.csv", firstHalf)
-	go func() {
-		time.Sleep(spool.PollEvery / 10)
-		_ = os.WriteFile(path, []byte(firstHalf+"1,2,90\nend\n"), 0o600)
-		pause <- time.Since(began)
-	}()
-	f.Restart()
-	if <-pause < spool.PollEvery*9/10 { // or else the machine is so busy that the file did stand still
+	synctest.Test(t, func(t *testing.T) { // its clock is behind the kernel's, so every file has only just changed
+		const firstHalf = "interval,bus,mw\n1,1,80\n"
+		f := newFixture(t)
+		path := filepath.Join(f.Folder, "loads.csv")
+		f.PlaceFile("loads.csv", firstHalf)
+		go func() {
+			time.Sleep(spool.PollEvery / 10)
+			_ = os.WriteFile(path, []byte(firstHalf+"1,2,90\nend\n"), 0o600)
+		}()
+		f.Restart()
 		f.ExpectLoads(1, false, 80, 90)
-	}
+	})
 }
 
 func TestFilesPastALimitAreRefusedBriefly(t *testing.T) {

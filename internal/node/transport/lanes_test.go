@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/fakeclock"
+	"tieline.dev/tieline/internal/lab/testnet"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/outbox"
 )
@@ -96,11 +98,15 @@ func TestBrokenRecordsEndTheLink(t *testing.T) {
 }
 
 func TestAFrameLargerThanTheWindowArrives(t *testing.T) {
-	lim := Limits{MaxFrameBytes: 64 << 20}
-	link := must(Dial(t.Context(), serveEcho(t, anyone, lim), clientSecret, KeyOf(serverSecret), lim))
-	defer link.Close()
-	link.Post(make([]byte, 5*outbox.WindowBytes), bulk)
-	must(link.Receive())
+	fakeclock.Test(t, func(t *testing.T) {
+		lim := Limits{MaxFrameBytes: 64 << 20}
+		n := testnet.New(t)
+		lim.Network = n
+		link := must(Dial(t.Context(), serveEcho(t, n, anyone, lim), clientSecret, KeyOf(serverSecret), lim))
+		defer link.Close()
+		link.Post(make([]byte, 5*outbox.WindowBytes), bulk)
+		must(link.Receive())
+	})
 }
 
 // The clock here is fake, and the line is 8 Mbit/s: a megabyte a second.
@@ -153,20 +159,22 @@ func TestLittleHistoryIsInFlightWhileRoundsRun(t *testing.T) {
 }
 
 func TestARefusedFrameIsNotHeldAndTheLinkGoesOn(t *testing.T) {
-	const large = 8 << 20
-	var asked []int
-	client, server, _ := pair(t, Limits{MaxFrameBytes: large, MaxQueueBytes: 4 * large, Admit: func(first byte, bytes int) bool {
-		asked = append(asked, bytes)
-		return first == 1
-	}})
-	for _, frame := range [][]byte{make([]byte, large-1), {0}, {1, 2}} {
-		client.Send(frame)
-	}
-	go func() { _, _ = client.Receive() }() // for the acknowledgements
-	frame, err := server.Receive()
-	if err != nil || !bytes.Equal(frame, []byte{1, 2}) || fmt.Sprint(asked) != fmt.Sprint([]int{large - 1, 1, 2}) {
-		t.Errorf("it received %d bytes, and asked about %v: %v", len(frame), asked, err)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		const large = 8 << 20
+		var asked []int
+		client, server, _ := pair(t, Limits{MaxFrameBytes: large, MaxQueueBytes: 4 * large, Admit: func(first byte, bytes int) bool {
+			asked = append(asked, bytes)
+			return first == 1
+		}})
+		for _, frame := range [][]byte{make([]byte, large-1), {0}, {1, 2}} {
+			client.Send(frame)
+		}
+		go func() { _, _ = client.Receive() }() // for the acknowledgements
+		frame, err := server.Receive()
+		if err != nil || !bytes.Equal(frame, []byte{1, 2}) || fmt.Sprint(asked) != fmt.Sprint([]int{large - 1, 1, 2}) {
+			t.Errorf("it received %d bytes, and asked about %v: %v", len(frame), asked, err)
+		}
+	})
 }
 
 func TestAPeerCannotLeaveALargeFrameUnfinishedInEveryLane(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tieline.dev/tieline/internal/lab/fakeclock"
 )
 
 func must[T any](value T, err error) T {
@@ -73,91 +75,103 @@ func pair(t testing.TB, lim Limits) (client, server *Link, path *tap) {
 }
 
 func TestFramesOfConcurrentSendersArriveWholeAndInOrder(t *testing.T) {
-	client, server, _ := pair(t, Limits{})
-	go client.Receive() // takes the acknowledgements
-	if client.Peer() != KeyOf(serverSecret) || server.Peer() != KeyOf(clientSecret) {
-		t.Fatal("wrong peer")
-	}
-	sizes := []int{1, 2, chunkBytes - 1, chunkBytes, chunkBytes + 1, 4 * chunkBytes, 4*chunkBytes + 1, 100, 1 << 20, 3}
-	for sender := range byte(4) {
-		go func() {
-			for _, size := range sizes {
-				client.Send(bytes.Repeat([]byte{sender}, size))
-			}
-		}()
-	}
-	var next [4]int
-	for range 4 * len(sizes) {
-		frame := must(server.Receive())
-		if !bytes.Equal(frame, bytes.Repeat(frame[:1], sizes[next[frame[0]]])) {
-			t.Fatalf("frame %d of sender %d is wrong", next[frame[0]], frame[0])
+	fakeclock.Test(t, func(t *testing.T) {
+		client, server, _ := pair(t, Limits{})
+		go client.Receive() // takes the acknowledgements
+		if client.Peer() != KeyOf(serverSecret) || server.Peer() != KeyOf(clientSecret) {
+			t.Fatal("wrong peer")
 		}
-		next[frame[0]]++
-	}
-	if client.Send(nil); len(must(server.Receive())) != 0 {
-		t.Fatal("the empty frame is wrong")
-	}
+		sizes := []int{1, 2, chunkBytes - 1, chunkBytes, chunkBytes + 1, 4 * chunkBytes, 4*chunkBytes + 1, 100, 1 << 20, 3}
+		for sender := range byte(4) {
+			go func() {
+				for _, size := range sizes {
+					client.Send(bytes.Repeat([]byte{sender}, size))
+				}
+			}()
+		}
+		var next [4]int
+		for range 4 * len(sizes) {
+			frame := must(server.Receive())
+			if !bytes.Equal(frame, bytes.Repeat(frame[:1], sizes[next[frame[0]]])) {
+				t.Fatalf("frame %d of sender %d is wrong", next[frame[0]], frame[0])
+			}
+			next[frame[0]]++
+		}
+		if client.Send(nil); len(must(server.Receive())) != 0 {
+			t.Fatal("the empty frame is wrong")
+		}
+	})
 }
 
 func TestQueuedFramesShareAWrite(t *testing.T) {
-	client, server, path := pair(t, Limits{})
-	before := path.writes.Load()
-	for range 100 {
-		client.Send(make([]byte, 100))
-	}
-	for range 100 {
-		must(server.Receive())
-	}
-	if n := path.writes.Load() - before; n > 3 {
-		t.Fatalf("%d writes", n)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		client, server, path := pair(t, Limits{})
+		before := path.writes.Load()
+		for range 100 {
+			client.Send(make([]byte, 100))
+		}
+		for range 100 {
+			must(server.Receive())
+		}
+		if n := path.writes.Load() - before; n > 3 {
+			t.Fatalf("%d writes", n)
+		}
+	})
 }
 
 func TestAPeerThatDoesNotReadCannotBlockSendOrFillMemory(t *testing.T) {
-	for _, size := range []int{0, 1000} {
-		client, _, _ := pair(t, Limits{MaxQueueBytes: 10_000})
-		for sent := 0; client.Send(make([]byte, size)); sent++ {
-			if sent*(size+headerBytes) > 30_000 {
-				t.Fatal("the queue has no bound")
+	fakeclock.Test(t, func(t *testing.T) {
+		for _, size := range []int{0, 1000} {
+			client, _, _ := pair(t, Limits{MaxQueueBytes: 10_000})
+			for sent := 0; client.Send(make([]byte, size)); sent++ {
+				if sent*(size+headerBytes) > 30_000 {
+					t.Fatal("the queue has no bound")
+				}
 			}
+			_, err := client.Receive()
+			wantError(t, err, ErrQueueFull)
 		}
-		_, err := client.Receive()
-		wantError(t, err, ErrQueueFull)
-	}
+	})
 }
 
 func TestAnOversizedFrameEndsTheLink(t *testing.T) {
-	client, server, _ := pair(t, Limits{MaxFrameBytes: 10})
-	client.Send(make([]byte, 10))
-	client.Send(make([]byte, 11))
-	must(server.Receive())
-	_, err := server.Receive()
-	wantError(t, err, ErrFrameTooLarge)
+	fakeclock.Test(t, func(t *testing.T) {
+		client, server, _ := pair(t, Limits{MaxFrameBytes: 10})
+		client.Send(make([]byte, 10))
+		client.Send(make([]byte, 11))
+		must(server.Receive())
+		_, err := server.Receive()
+		wantError(t, err, ErrFrameTooLarge)
+	})
 }
 
 func TestAnnouncingAHugeFrameAllocatesLittle(t *testing.T) {
-	client, server, _ := pair(t, Limits{MaxFrameBytes: 256 << 20})
-	go func() {
-		client.conn.Write(append(appendHeader(nil, firstChunk, 256<<20), "only this"...))
-		client.Close()
-	}()
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := server.Receive()
-	runtime.ReadMemStats(&after)
-	if n := after.TotalAlloc - before.TotalAlloc; err == nil || n > 16<<20 {
-		t.Fatalf("%d bytes allocated; %v", n, err)
-	}
+	fakeclock.Alone(t, func(t *testing.T) {
+		client, server, _ := pair(t, Limits{MaxFrameBytes: 256 << 20})
+		go func() {
+			client.conn.Write(append(appendHeader(nil, firstChunk, 256<<20), "only this"...))
+			client.Close()
+		}()
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := server.Receive()
+		runtime.ReadMemStats(&after)
+		if n := after.TotalAlloc - before.TotalAlloc; err == nil || n > 16<<20 {
+			t.Fatalf("%d bytes allocated; %v", n, err)
+		}
+	})
 }
 
 func TestATamperedFrameIsNeverDelivered(t *testing.T) {
-	client, server, path := pair(t, Limits{})
-	go client.Receive() // takes the server's alert
-	path.flip.Store(true)
-	client.Send(make([]byte, 100))
-	if frame, err := server.Receive(); err == nil || server.Send(nil) {
-		t.Fatalf("delivered %v, or kept the link", frame)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		client, server, path := pair(t, Limits{})
+		go client.Receive() // takes the server's alert
+		path.flip.Store(true)
+		client.Send(make([]byte, 100))
+		if frame, err := server.Receive(); err == nil || server.Send(nil) {
+			t.Fatalf("delivered %v, or kept the link", frame)
+		}
+	})
 }
 
 func TestAQuietLinkStaysUpAndACutOneEnds(t *testing.T) {

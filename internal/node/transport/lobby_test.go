@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tieline.dev/tieline/internal/lab/testnet"
 )
 
 // A pausedConn runs a function between the knock and the TLS handshake.
@@ -23,9 +25,9 @@ func (c *pausedConn) Write(b []byte) (int, error) {
 
 // The member is on a long link: the lobby turns over many times, and the budget
 // for strangers is spent, during its handshake. All come from one address.
-func TestStrangersCannotDisplaceAMembersHandshake(t *testing.T) {
+func TestRealTimeStrangersCannotDisplaceAMembersHandshake(t *testing.T) {
 	lobby := NewLobby(4)
-	addr := serveEchoThrough(t, lobby, only(clientSecret), Limits{})
+	addr := serveEchoThrough(t, testnet.New(t), lobby, only(clientSecret), Limits{})
 	flood := func() {
 		forged := anyKnock()
 		forged[len(forged)-1] ^= 1

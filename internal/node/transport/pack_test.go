@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -59,48 +60,56 @@ func carry(t *testing.T, from, to *Link, route outbox.Route, frames [][]byte) fl
 }
 
 func TestWhatALinkHasCarriedLatelyDoesNotCrossItAgain(t *testing.T) {
-	client, server, _ := pair(t, Limits{})
-	client.limits.Pack = true
-	frames := append(reports(50, 10_000), nil, []byte{1}, make([]byte, chunkBytes))
-	for _, way := range [][2]*Link{{client, server}, {server, client}} {
-		if share := carry(t, way[0], way[1], outbox.RouteOf(new(signed.Report)), frames); share > 0.2 {
-			t.Errorf("%.2f of the bytes crossed", share)
+	fakeclock.Test(t, func(t *testing.T) {
+		client, server, _ := pair(t, Limits{})
+		client.limits.Pack = true
+		frames := append(reports(50, 10_000), nil, []byte{1}, make([]byte, chunkBytes))
+		for _, way := range [][2]*Link{{client, server}, {server, client}} {
+			if share := carry(t, way[0], way[1], outbox.RouteOf(new(signed.Report)), frames); share > 0.2 {
+				t.Errorf("%.2f of the bytes crossed", share)
+			}
 		}
-	}
+	})
 }
 
 func TestNothingIsPackedOnAVisitOrAThickLine(t *testing.T) {
-	for _, visit := range []bool{false, true} {
-		client, server, _ := pair(t, Limits{Pack: visit})
-		client.visit = visit
-		if share := carry(t, client, server, outbox.RouteOf(new(signed.Report)), reports(3, 1000)); share < 1 {
-			t.Errorf("visit %t: %.2f of the bytes crossed", visit, share)
+	fakeclock.Test(t, func(t *testing.T) {
+		for _, visit := range []bool{false, true} {
+			client, server, _ := pair(t, Limits{Pack: visit})
+			client.visit = visit
+			if share := carry(t, client, server, outbox.RouteOf(new(signed.Report)), reports(3, 1000)); share < 1 {
+				t.Errorf("visit %t: %.2f of the bytes crossed", visit, share)
+			}
 		}
-	}
+	})
 }
 
 func TestNoLengthShowsThatOneRegionsReportRepeatsAnothers(t *testing.T) {
-	for _, m := range []message.Message{
-		&signed.Objects{Reports: []*signed.Report{{}}}, new(signed.Objects), new(message.Detour), &signed.Proof{Offence: signed.Miscomputation},
-		new(signed.Round), new(message.ShortRound), new(signed.Update), new(signed.Proposal), new(message.Final),
-		new(signed.Equivalent), new(message.Relay), new(message.Share), new(message.Decision),
-	} {
-		client, server, _ := pair(t, Limits{Pack: true})
-		route := outbox.RouteOf(m)
-		if share := carry(t, client, server, route, reports(3, 1000)); share < 1 {
-			t.Errorf("%.2f of the bytes of a %s crossed", share, message.Name(m))
+	fakeclock.Test(t, func(t *testing.T) {
+		for _, m := range []message.Message{
+			&signed.Objects{Reports: []*signed.Report{{}}}, new(signed.Objects), new(message.Detour), &signed.Proof{Offence: signed.Miscomputation},
+			new(signed.Round), new(message.ShortRound), new(signed.Update), new(signed.Proposal), new(message.Final),
+			new(signed.Equivalent), new(message.Relay), new(message.Share), new(message.Decision),
+		} {
+			client, server, _ := pair(t, Limits{Pack: true})
+			route := outbox.RouteOf(m)
+			if share := carry(t, client, server, route, reports(3, 1000)); share < 1 {
+				t.Errorf("%.2f of the bytes of a %s crossed", share, message.Name(m))
+			}
 		}
-	}
+	})
 }
 
 func TestAFrameThatIsThrownAwayStaysInTheHistory(t *testing.T) {
-	client, server, _ := pair(t, Limits{Pack: true, Admit: func(first byte, _ int) bool { return first == 1 }})
-	body := reports(1, 3*chunkBytes)[0]
-	client.Send(append([]byte{0}, body...))
-	client.Send(append([]byte{1}, body...))
-	if !bytes.Equal(must(server.Receive())[1:], body) {
-		t.Fatal("the second frame is wrong")
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		client, server, _ := pair(t, Limits{Pack: true, Admit: func(first byte, _ int) bool { return first == 1 }})
+		body := reports(1, 3*chunkBytes)[0]
+		client.Send(append([]byte{0}, body...))
+		client.Send(append([]byte{1}, body...))
+		if !bytes.Equal(must(server.Receive())[1:], body) {
+			t.Fatal("the second frame is wrong")
+		}
+	})
 }
 
 func TestTheUplinkPaysForPackedBytesAndTheReadLimitForUnpacked(t *testing.T) {
@@ -134,7 +143,7 @@ func TestPiecesThatMakeNoChunkEndTheLink(t *testing.T) {
 		"more after the chunk":  {4, 1, 2, 3, 4, 0},
 		"longer than any chunk": make([]byte, maxPackedBytes+1),
 	} {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			client, server, _ := pair(t, Limits{})
 			record := binary.BigEndian.AppendUint16(appendHeader(nil, packed|firstChunk, 4), uint16(len(pieces)))
 			go client.conn.Write(append(record, pieces...))
@@ -145,16 +154,18 @@ func TestPiecesThatMakeNoChunkEndTheLink(t *testing.T) {
 }
 
 func TestAChunkThatIsCutShortIsNoFrameAndNoLiePackedOrNot(t *testing.T) {
-	header := appendHeader(nil, packed|firstChunk, 4)
-	for _, record := range [][]byte{appendHeader(nil, firstChunk, 4), header, append(slices.Clone(header), 0, 5)} {
-		client, server, _ := pair(t, Limits{})
-		go func() {
-			client.conn.Write(record)
-			client.Close()
-		}()
-		_, err := server.Receive()
-		wantError(t, err, io.EOF)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		header := appendHeader(nil, packed|firstChunk, 4)
+		for _, record := range [][]byte{appendHeader(nil, firstChunk, 4), header, append(slices.Clone(header), 0, 5)} {
+			client, server, _ := pair(t, Limits{})
+			go func() {
+				client.conn.Write(record)
+				client.Close()
+			}()
+			_, err := server.Receive()
+			wantError(t, err, io.EOF)
+		}
+	})
 }
 
 func FuzzPacking(f *testing.F) {

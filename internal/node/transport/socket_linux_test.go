@@ -53,7 +53,7 @@ func deafen(t *testing.T, conn net.Conn) {
 	})
 }
 
-func TestALinkThatLosesItsPacketsIsReplacedBeforeItIsClosed(t *testing.T) {
+func TestRealTimeALinkThatLosesItsPacketsIsReplacedBeforeItIsClosed(t *testing.T) {
 	next, _ := maintained(t)
 	old, server := next()
 	deafen(t, server.raw)
@@ -72,7 +72,7 @@ func TestALinkThatLosesItsPacketsIsReplacedBeforeItIsClosed(t *testing.T) {
 }
 
 // The peer reads nothing and says nothing, as if it were very busy.
-func TestAFullLinkIsKeptAndItsQueueStaysInTheOutbox(t *testing.T) {
+func TestRealTimeAFullLinkIsKeptAndItsQueueStaysInTheOutbox(t *testing.T) {
 	next, others := maintained(t)
 	client, server := next()
 	server.raw.(*net.TCPConn).SetReadBuffer(64 << 10)
@@ -87,7 +87,7 @@ func TestAFullLinkIsKeptAndItsQueueStaysInTheOutbox(t *testing.T) {
 	}
 }
 
-func TestALinkDoesNotWaitLinuxsUsualTimeToSendAgain(t *testing.T) {
+func TestRealTimeALinkDoesNotWaitLinuxsUsualTimeToSendAgain(t *testing.T) {
 	near, _ := tcpPair(t)
 	link := newLink(near, near, Key{}, Limits{}, 0)
 	defer link.Close()
