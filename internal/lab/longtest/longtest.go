@@ -1,5 +1,9 @@
-// Package longtest keeps `go test ./...` to a few minutes on two cores. The costliest
-// cases run only if TIELINE_LONG_TESTS is set, as it is in every step of .ci/run.
+// Package longtest keeps `go test ./...` within ten minutes on two cores, compiling included.
+// TIELINE_LONG_TESTS chooses what runs besides:
+//
+//	not set  the short tests, which the README's command runs
+//	race     also the medium ones; CI sets this under the race detector, where the long ones would take hours
+//	1        every test, with all its cases and seeds; CI sets this for the rest
 //
 // It is a variable of the environment because a flag would have to be known to
 // the tests of every package.
@@ -10,18 +14,27 @@ import (
 	"testing"
 )
 
+const variable = "TIELINE_LONG_TESTS"
+
 // Enabled says whether the long tests were asked for.
 //
-// They add the costliest cases and seeds. They are off because leaving them out cut the simulator's processor time
-// from 490 s to 166 s, when that was measured. Turn them on before a change is merged, as CI does. See
-// journal/decisions/test-time.md.
-func Enabled() bool { return os.Getenv("TIELINE_LONG_TESTS") != "" }
+// They add the costliest cases and seeds, and are off because they take several processor hours. Before a merge,
+// run those that the change can reach. See journal/decisions/test-time.md.
+func Enabled() bool { return os.Getenv(variable) != "" && os.Getenv(variable) != "race" }
 
 // Only skips a test, unless the long tests were asked for.
 func Only(t *testing.T) {
 	t.Helper()
 	if !Enabled() {
 		t.Skip("a long test: set TIELINE_LONG_TESTS=1 to run it")
+	}
+}
+
+// Medium skips a test that is too costly for the short ones, but that the race detector should see.
+func Medium(t *testing.T) {
+	t.Helper()
+	if os.Getenv(variable) == "" {
+		t.Skip("a medium test: set TIELINE_LONG_TESTS=1 to run it")
 	}
 }
 
