@@ -126,7 +126,9 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); *update {
 		writeVectors()
 	}
-	os.Exit(m.Run())
+	pairings = must(os.MkdirTemp("", "pairings"))
+	defer os.RemoveAll(pairings)
+	m.Run()
 }
 
 func TestTheVectorsStillVerify(t *testing.T) {
@@ -209,7 +211,7 @@ func TestThePythonExampleAgrees(t *testing.T) {
 			url = filepath.Join(dir, "dispatch.json")
 			write(url, dispatch)
 		}
-		out, err := exec.Command("python3", "-B", "../examples/python/verify.py", filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
+		out, err := verifyPy(t, filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
 		return string(out), err
 	}
 	poolFile, second := vector("pool"), vector("dispatch-2")

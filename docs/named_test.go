@@ -2,7 +2,6 @@ package docs_test
 
 import (
 	"bytes"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -31,7 +30,7 @@ func TestEveryReaderTakesANamedContingencyOnlyAsItWasSealed(t *testing.T) {
 			t.Errorf("with %s: %v", stated, err)
 		}
 		write(path, data)
-		if out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
+		if out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
 			t.Errorf("with %s: %v: %s", stated, err, out)
 		}
 	}
@@ -51,7 +50,7 @@ func TestEveryReaderTakesAUnitsOwnPriceOnlyAsItWasSealed(t *testing.T) {
 			t.Errorf("with %s: %v", stated, err)
 		}
 		write(path, data)
-		if out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
+		if out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
 			t.Errorf("with %s: %v: %s", stated, err, out)
 		}
 	}

@@ -3,7 +3,6 @@ package docs_test
 import (
 	"bytes"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -81,6 +80,6 @@ func verifyInPython(t *testing.T, poolFile []byte, fingerprint pool.Hash, dispat
 	poolPath, path := filepath.Join(dir, "pool.json"), filepath.Join(dir, "dispatch.json")
 	write(poolPath, poolFile)
 	write(path, dispatch)
-	out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, fingerprint.String(), path).CombinedOutput()
+	out, err := verifyPy(t, poolPath, fingerprint.String(), path).CombinedOutput()
 	return string(out), err
 }

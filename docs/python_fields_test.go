@@ -54,6 +54,7 @@ func oldestPython(f *testing.F) string {
 
 // compareReaders returns a function that wants the same verdict on a dispatch from verify.py and from Go.
 func compareReaders(f *testing.F, allConfirmed bool) func(testing.TB, *pool.Pool, []byte) {
+	readsPython(f)
 	python := exec.Command(oldestPython(f), "-B", "-c", judgeMany, fmt.Sprint(allConfirmed))
 	python.Stderr = os.Stderr
 	questions, answers := must(python.StdinPipe()), bufio.NewReader(must(python.StdoutPipe()))
@@ -206,6 +207,7 @@ func TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled(t *testing.T) {
 			poolPath, path := filepath.Join(t.TempDir(), "pool.json"), filepath.Join(t.TempDir(), "dispatch.json")
 			write(poolPath, p.Pool.Marshal())
 			write(path, must(document.WriteOutcome(p.Pool, o)))
+			readsPython(t)
 			out, err := exec.Command("python3", "-B", "-c", readWithTheChecker, poolPath, path).CombinedOutput()
 			if (err == nil) != c.valid || err != nil && !bytes.Contains(out, []byte("is undispatched")) {
 				t.Errorf("the checker says: %s", out)

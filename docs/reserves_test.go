@@ -1,7 +1,6 @@
 package docs_test
 
 import (
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -42,7 +41,7 @@ func eachFigureIsSealed(t *testing.T, p *pooltest.Pool, patterns ...string) {
 			t.Errorf("with a digit after %s: %v", before, err)
 		}
 		write(path, data)
-		if out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
+		if out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
 			t.Errorf("with a digit after %s: %v: %s", before, err, out)
 		}
 	}

@@ -2,7 +2,6 @@ package docs_test
 
 import (
 	"math"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,7 +27,7 @@ func readByBoth(t *testing.T, p *pooltest.Pool, o *signed.Outcome, objection str
 	if _, err := document.ReadOutcome(p.Pool, text); (err == nil) != (objection == "") || err != nil && !strings.Contains(err.Error(), objection) {
 		t.Errorf("wanted %q, but Go says: %v", objection, err)
 	}
-	out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput()
+	out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput()
 	if (err == nil) != (objection == "") || !strings.Contains(string(out), objection) {
 		t.Errorf("wanted %q, but Python says: %s", objection, out)
 	}

@@ -2,7 +2,6 @@ package docs_test
 
 import (
 	"bytes"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -29,7 +28,7 @@ func TestEveryReaderTakesAnUndispatchedRegionsStartsOnlyAsTheyWereSealed(t *test
 			t.Errorf("document %d: %v", i, err)
 		}
 		write(path, data)
-		if out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
+		if out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
 			t.Errorf("document %d: %v: %s", i, err, out)
 		}
 	}

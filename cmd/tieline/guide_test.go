@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -28,6 +29,7 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 			t.Skipf("the guide needs %s", tool)
 		}
 	}
+	childtest.Reads(t, "deploy", "examples")
 	home := t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/cputime"
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -24,8 +25,13 @@ import (
 	"tieline.dev/tieline/internal/publish/document"
 )
 
-// binary is the real program, built once for all tests.
-var binary string
+// built is the real program, built once for all tests.
+var built string
+
+func binary(t *testing.T) string {
+	childtest.ReadsProgram(t)
+	return built
+}
 
 // poolsAtOnce is how many tests play side by side, unless -parallel says otherwise. A pool is seven processes, and
 // this one is the network of them all. With a pool for each core it holds frames for so long that leaders are deposed.
@@ -44,9 +50,9 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	binary = filepath.Join(dir, "tieline")
+	built = filepath.Join(dir, "tieline")
 	status := 1
-	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", built, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
 		fmt.Printf("building tieline: %v\n%s", err, out)
 	} else {
 		status = pooltest.UnderBothMethods(m)
@@ -78,7 +84,7 @@ type result struct {
 // report says.
 func play(t *testing.T, w *workload.Workload, options Options) result {
 	t.Helper()
-	options.Out, options.Binary, options.Progress, options.Record = resultFolder(t), binary, t.Output(), true
+	options.Out, options.Binary, options.Progress, options.Record = resultFolder(t), binary(t), t.Output(), true
 	if err := Run(t.Context(), w, options); err != nil {
 		t.Fatal(err)
 	}

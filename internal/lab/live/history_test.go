@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/operator"
@@ -155,7 +156,7 @@ func (p *trial) checkHistory(f *feed, last uint64) (opened int) {
 
 func TestEveryIntervalsInputsReadBackAsTheyWereDispatched(t *testing.T) {
 	longtest.Only(t)
-	binary := build(t)
+	binary := childtest.Build(t)
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -52,7 +53,7 @@ func (p *trial) refuses() (saved uint64) {
 
 func TestAPoolThatIsRestoredWhileIntervalsPassLosesNoWriteAndSavesAgain(t *testing.T) {
 	longtest.Only(t)
-	binary := build(t)
+	binary := childtest.Build(t)
 	for name, harm := range disasters {
 		t.Run(name, func(t *testing.T) {
 			p := newTrial(t, binary, 5, brisk)
@@ -68,7 +69,7 @@ func TestAPoolGoesOnFromBackupsThatLackItsLastDispatch(t *testing.T) {
 	if openbug.Expect(t, `it is not yet so that region 1 answers|agent-1.log <==`) { // the second is the tail of the logs
 		return
 	}
-	p := newTrial(t, build(t), 3, brisk)
+	p := newTrial(t, childtest.Build(t), 3, brisk)
 	for _, r := range p.replicas() {
 		p.tieline("backup", p.path(r, ""), p.path(r, "backup"))
 	}

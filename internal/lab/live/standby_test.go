@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
@@ -188,10 +189,7 @@ var moves = map[string]func(*trial){
 
 func TestAnAgentMovesToItsStandbyWithEveryWriteThatGot204(t *testing.T) {
 	longtest.Only(t)
-	binary := filepath.Join(t.TempDir(), "tieline")
-	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	binary := childtest.Build(t)
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/node/folder"
@@ -364,14 +365,6 @@ func (p *trial) restores(lost []pool.Party, backedUp ...pool.Party) {
 	})
 }
 
-func build(t *testing.T) (binary string) {
-	binary = filepath.Join(t.TempDir(), "tieline")
-	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return binary
-}
-
 func (p *trial) outlasts(harm func(*trial)) {
 	harm(p)
 	p.goesOn()
@@ -383,7 +376,7 @@ func (p *trial) outlasts(harm func(*trial)) {
 
 func TestNoWriteThatGot204IsLost(t *testing.T) {
 	longtest.Only(t)
-	binary := build(t)
+	binary := childtest.Build(t)
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()

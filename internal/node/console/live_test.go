@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/drill"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
@@ -56,10 +57,7 @@ func startPool(t *testing.T, binary string) (url, ownURL string, stop func()) {
 
 func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	b, dir := newBrowser(t), t.TempDir()
-	binary := filepath.Join(dir, "tieline")
-	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
-		t.Fatalf("building tieline: %v\n%s", err, out)
-	}
+	binary := childtest.Build(t)
 	url, ownURL, stop := startPool(t, binary)
 	b.open(url) // once: all that follows must arrive by itself
 

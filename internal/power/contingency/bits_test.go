@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 )
 
@@ -16,6 +17,7 @@ import (
 // equivalent and sheet of the data that a region discloses.
 func TestNoProcessorFusesTheArithmeticOfAFactor(t *testing.T) {
 	longtest.Only(t)
+	childtest.Reads(t, "internal/power")
 	build := exec.Command("go", "build", "-gcflags=-S", ".", "../sparse", "../model/interior")
 	build.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
 	listing, err := build.CombinedOutput()

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
@@ -73,6 +74,7 @@ func TestAWitnessThatRoundsDifferentlyDoubtsNoHonestLeader(t *testing.T) {
 	if err := gob.NewEncoder(file).Encode(intervals); err != nil {
 		t.Fatal(err)
 	}
+	childtest.Reads(t, "internal/power") // another processor may have other files
 	witness := exec.Command("go", "test", "-count=1", "-run", t.Name(), ".", "-method", *methodFlag)
 	witness.Env = append(os.Environ(), "GOAMD64=v3", variable+"="+file.Name())
 	if said, err := witness.CombinedOutput(); err != nil {
