@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/power/model"
@@ -203,6 +204,7 @@ func flip(data []byte, marker string) []byte {
 }
 
 func TestThePythonExampleAgrees(t *testing.T) {
+	longtest.Medium(t)
 	need(t, "python3")
 	run := func(poolFile []byte, fingerprint pool.Hash, dispatch []byte, url string) (string, error) {
 		dir := t.TempDir()

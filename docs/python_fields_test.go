@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/fieldfuzz"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -178,6 +179,7 @@ documents.Pool(json.load(open(sys.argv[1]))).outcome(json.load(open(sys.argv[2])
 `
 
 func TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled(t *testing.T) {
+	longtest.Medium(t)
 	need(t, "python3")
 	keep := func(*pooltest.Pool) {}
 	for name, c := range map[string]struct {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/publish/document"
 )
@@ -15,6 +16,7 @@ func TestEveryReaderTakesReservesOnlyAsTheyWereSealed(t *testing.T) {
 }
 
 func TestEveryReaderTakesLossesOnlyAsTheyWereSealed(t *testing.T) {
+	longtest.Medium(t)
 	p := pooltest.ShortOfReserve()
 	p.AddLosses()
 	eachFigureIsSealed(t, p, `"losses":[^}]*"mw":-?`, `"losses":[^}]*"price":`, `"losses":[^}]*"region":`, `"loss_mw":-?`, `"energy":`, `"loss":-?`)

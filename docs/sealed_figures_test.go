@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -34,6 +35,7 @@ func readByBoth(t *testing.T, p *pooltest.Pool, o *signed.Outcome, objection str
 }
 
 func TestEveryReaderWorksOutALinksCost(t *testing.T) {
+	longtest.Medium(t)
 	curve := grid.Curve{{MW: -10, Price: -3}, {MW: 10, Price: 1}, {MW: 10, Price: 2}, {MW: 20, Price: 4}}
 	for _, c := range []struct {
 		offer    grid.LinkOutline

@@ -11,7 +11,7 @@
 // The tree is never touched. The tests are compiled once, with an overlay in which
 // every check can be switched off. A first run notes which tests make each check
 // fire, and only those are run again with it off, the quickest first. The long
-// tests never run: each check needs a short one, and they would take many times as long.
+// tests never run: each check needs a short or medium one, and they would take many times as long.
 package main
 
 import (
@@ -130,7 +130,7 @@ func (t *test) run(limit time.Duration, setting string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, t.binary, "-test.failfast", "-test.run", "^"+t.name+"$")
-	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), "GOMAXPROCS=2", "TIELINE_LONG_TESTS=", setting)
+	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), "GOMAXPROCS=2", "TIELINE_LONG_TESTS=race", setting)
 	return cmd.CombinedOutput()
 }
 

@@ -21,9 +21,10 @@ const (
 
 var (
 	// onTheClock has the packages in which any test may have real deadlines.
-	onTheClock = regexp.MustCompile(`^\./(client|cmd/tieline|internal/(node/(api|console|gate|inputs|launch|operator|spool|transport)|lab/(live|drill|drill/proxy)))$`)
-	// racedInFull has those whose long tests get the race detector too. In the others, the short tests reach every goroutine.
-	racedInFull = regexp.MustCompile(`^\./(client|cmd/tieline|internal/(node|node/(api|console|gate|inputs|launch|operator|spool|transport)|lab/(live|drill|drill/proxy)))$`)
+	onTheClock = regexp.MustCompile(`^\./(cmd/tieline|internal/node/(console|launch)|internal/lab/(live|drill|drill/proxy))$`)
+	// racedInFull has those whose long tests get the race detector too, as all with deadlines do.
+	// In the others, the short and medium tests reach every goroutine.
+	racedInFull = regexp.MustCompile(`^\./(client|internal/node|internal/node/(api|gate|inputs|operator|spool|transport))$`)
 	// manyProcesses has those whose tests play several pools at once, with a process for each party.
 	manyProcesses = regexp.MustCompile(`^\./internal/lab/(live|drill)$`)
 
@@ -133,7 +134,7 @@ func underEachMethod(b batch, prog program, tests []string) (jobs []*job) {
 }
 
 func raceJobs(prog program, tests []string) ([]*job, error) {
-	b := batch{step: "race", rank: raced}
+	b := batch{step: "race", rank: raced, long: "race"}
 	if racedInFull.MatchString(prog.dir) {
 		b.long = "1"
 	}
