@@ -40,7 +40,8 @@ def figures_agree(run):
         members = run.pool.rosters[d["certificate"]["roster"]].members
         for link in (link for link in d.get("links", []) if link["in_service"]):
             enrolled = next(k for k in members[f"agent-{link['from_region']}"]["territory"]["links"] if k["link"] == link["link"])
-            surplus -= enrolled.get("loss0_mw", 0) + enrolled.get("loss1", 0) * link["mw"]
+            share = enrolled.get("loss1", 0)
+            surplus -= enrolled.get("loss0_mw", 0) + share * max(link["mw"], -link["mw"] / (1 - share))
         yield abs(surplus) <= 0.01, f"in interval {d['interval']}, generation exceeds load by {surplus} MW"
         for r in d["regions"]:
             land = run.pool.rosters[d["certificate"]["roster"]].members[f"agent-{r['region']}"]["territory"]

@@ -47,7 +47,8 @@ func loadPricedWorkload(cmd *cobra.Command, path string, load workload.Options) 
 		return nil, err
 	}
 	if err := w.CheckPriced(); err != nil {
-		return nil, fmt.Errorf("%s: %w: put the case in a folder, as case.m or case.raw, with an offers.csv or curves.csv for interval 1", path, err)
+		return nil, fmt.Errorf("%s: %w: give the case its mpc.gencost, which a RAW file cannot have, or else put the case in a folder, "+
+			"as case.m or case.raw, with an offers.csv or curves.csv for interval 1", path, err)
 	}
 	return w, nil
 }

@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/node/audit"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -46,7 +47,7 @@ func (r *readingFlags) addRemote(f *pflag.FlagSet) {
 
 func (r *readingFlags) readPool() (*pool.Pool, error) {
 	path := poolFileAt(r.pool)
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("name the pool's file with --pool: %w", err)
 	}

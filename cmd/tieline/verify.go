@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sort"
 	"strings"
@@ -15,6 +14,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/past"
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
@@ -181,7 +181,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	if v.File == "-" {
 		data, err = io.ReadAll(stdin)
 	} else {
-		data, err = os.ReadFile(v.File)
+		data, err = plaintext.ReadFile(v.File)
 	}
 	if err != nil {
 		return err

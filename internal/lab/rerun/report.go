@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -84,7 +85,7 @@ func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Ca
 }
 
 func readFile(p *pool.Pool, file string) (*document.Bid, *signed.Outcome, error) {
-	data, err := os.ReadFile(file)
+	data, err := plaintext.ReadFile(file)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -107,7 +108,7 @@ func (c *Case) CorrectedBy(corrections []string) (*Case, error) {
 		if err != nil || file == "" {
 			return nil, fmt.Errorf("write a correction as REGION=FILE, and not as %q", correction)
 		}
-		body, err := os.ReadFile(file)
+		body, err := plaintext.ReadFile(file)
 		if err != nil {
 			return nil, err
 		}

@@ -193,6 +193,7 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 	data := make([]*grid.Region, len(c.data))
 	for i, bid := range c.data {
 		data[i] = c.under(c.roster, bid)
+		data[i].Date(head.Interval)
 		if head.Covers(bid.ID) {
 			continue
 		}

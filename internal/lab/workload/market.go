@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/strictjson"
@@ -25,7 +25,7 @@ func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 	if !csvfile.Exists(path) {
 		return m, nil
 	}
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return m, err
 	}

@@ -108,3 +108,14 @@ func TestAFoldersCaseMayBeRawxAndAnotherFormatIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAJSONFileMayHaveAMarkAndAWrongByteIsNamed(t *testing.T) {
+	w := load(t, rawFolder(t, map[string]string{
+		"market.json": "\ufeff" + `{"ramp_minutes": 5}`, "scenario.json": "\xff\xfe" + strings.Join(strings.Split(`{"intervals":3}`, ""), "\x00") + "\x00",
+	}), Options{})
+	same(t, []any{w.Market.RampMinutes, w.Scenario.Intervals}, []any{5.0, 3})
+	_, err := Load(rawFolder(t, map[string]string{"market.json": "{\n\"reserves\": [{\"name\": \"r\xe9serve\"}]}"}), Options{})
+	if !strings.Contains(fmt.Sprint(err), "market.json:2: this line has a byte that is not UTF-8") {
+		t.Error(err)
+	}
+}

@@ -22,6 +22,7 @@ func (w *Workload) Warnings() (warnings []string) {
 			break
 		}
 	}
+	warnings = slices.Concat(warnings, w.opposedLinks(), w.impossibleTelemetry())
 	var idle []int
 	for _, g := range w.Case.Gens {
 		if w.Schedule.OffersInVain(g) {
@@ -33,4 +34,41 @@ func (w *Workload) Warnings() (warnings []string) {
 			"A status of 1 in offers.csv puts a unit on", idle[0], len(idle)))
 	}
 	return warnings
+}
+
+func (w *Workload) opposedLinks() []string {
+	var outlines []grid.LinkOutline
+	for _, l := range w.Case.Links {
+		outlines = append(outlines, l.Between(0, 0).LinkOutline)
+	}
+	return grid.WarnOfOpposedLinks(outlines)
+}
+
+// impossibleTelemetry names the first reading that is not bid.
+func (w *Workload) impossibleTelemetry() []string {
+	for _, interval := range w.Schedule.MeteredIntervals() {
+		for _, base := range w.base {
+			if _, impossible := w.Schedule.Inputs(&grid.Region{Gens: base.Gens}, interval).WithPossibleTelemetry(base); impossible != nil {
+				return []string{fmt.Sprintf("in interval %d the telemetry of generator %d is %.10g MW, which is far outside its range. "+
+					"No such reading is bid, and its unit starts from the dispatch in force", interval, impossible[0].Gen, impossible[0].MW)}
+			}
+		}
+	}
+	return nil
+}
+
+// checkCoupledLoads refuses a load for a bus of which a rated switch has parted off some, unless that part is given one too.
+// The figure is probably for the whole bus, and the part's load would count twice.
+func (w *Workload) checkCoupledLoads() error {
+	for _, part := range w.Case.Buses {
+		if !part.Coupled || part.LoadMW == 0 {
+			continue
+		}
+		both := &grid.Region{Buses: []grid.Bus{{ID: part.Beside}, {ID: part.ID}}}
+		if given := w.Schedule.Inputs(both, w.Schedule.Last()).Loads; len(given) == 1 && given[0].Bus == part.Beside {
+			return fmt.Errorf("loads.csv gives bus %d a load, but a switch with a rating parts some of that off as bus %d: "+
+				"give that one its own load too, or say --ignore-table switch-rating", part.Beside, part.ID)
+		}
+	}
+	return nil
 }

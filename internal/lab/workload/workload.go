@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
@@ -90,6 +91,9 @@ func Load(path string, opts Options) (*Workload, error) {
 	if w.Schedule, err = schedule.Read(path, w.Case, opts.Outside); err != nil {
 		return nil, err
 	}
+	if err := w.checkCoupledLoads(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if err := w.readCoordinates(path); err != nil {
 		return nil, err
 	}
@@ -145,7 +149,7 @@ func (w *Workload) readScenario(dir string, opts Options) error {
 		w.Scenario = DefaultScenario(max(1, w.Schedule.Last()))
 		return w.Scenario.Validate()
 	}
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return err
 	}
@@ -185,11 +189,12 @@ func (w *Workload) region(id int) *grid.Region {
 // Base returns a copy of each region as the case states it, sorted by ID.
 func (w *Workload) Base() []*grid.Region { return w.Regions(0) }
 
-// Regions returns a copy of each region as of an interval, sorted by ID.
+// Regions returns a copy of each region as its agent would bid it in an interval, sorted by ID.
 func (w *Workload) Regions(interval int) []*grid.Region {
 	regions := make([]*grid.Region, len(w.base))
 	for i, base := range w.base {
-		r, err := base.With(w.Schedule.Inputs(base, interval))
+		in, _ := w.Schedule.Inputs(base, interval).WithPossibleTelemetry(base)
+		r, err := base.With(in)
 		if err != nil {
 			// Load checks every row, so only our own code can bring this about.
 			panic(fmt.Sprintf("workload: interval %d was built wrongly: %v", interval, err))

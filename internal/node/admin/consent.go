@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/upgrade"
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
@@ -100,7 +100,7 @@ func readOutcome(p *pool.Pool, path string) (*signed.Outcome, error) {
 	if path == "" {
 		return nil, nil
 	}
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

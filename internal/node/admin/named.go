@@ -2,11 +2,11 @@ package admin
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -18,7 +18,7 @@ func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContinge
 		return nil, nil
 	}
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
+		text, err := plaintext.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}

@@ -183,6 +183,22 @@ func (r *Report) unknownBranches(roster *pool.Roster) {
 			"nothing: %s.", ListSome(slices.Sorted(maps.Keys(unknown))))
 	}
 	r.unknownGens(roster)
+	r.opposedLinks(roster)
+}
+
+// opposedLinks warns of what is a slip unless the plant really has two links.
+func (r *Report) opposedLinks(roster *pool.Roster) {
+	var links []grid.LinkOutline
+	for _, m := range roster.Agents {
+		for _, l := range m.Territory.Links {
+			if l.FromRegion == m.Party.ID {
+				links = append(links, l)
+			}
+		}
+	}
+	for _, warning := range grid.WarnOfOpposedLinks(links) {
+		r.Say("Warning: %s.", warning)
+	}
 }
 
 func memberTitle(m *pool.Member) string {

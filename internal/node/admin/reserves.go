@@ -2,9 +2,9 @@ package admin
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -13,7 +13,7 @@ func ReadReserves(path string, gens grid.Index) (rules grid.ReserveRules, err er
 	if path == "none" {
 		return rules, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := plaintext.ReadFile(path)
 	if err != nil {
 		return rules, err
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"syscall"
 
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/strictjson"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // readJSON reads exactly one value. A misspelt or repeated field is an error.
 func readJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func readJSON(path string, v any) error {
 // checkStated sees that a file which was read into v has every field that v always writes. Package
 // json takes one that is left out, or null, for 0 or false.
 func checkStated(path string, v any) error {
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return err
 	}

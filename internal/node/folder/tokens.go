@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -34,7 +35,7 @@ func (p *Party) Grants() (rights.Grants, error) {
 			continue
 		}
 		path := p.Path(list.name)
-		data, err := os.ReadFile(path)
+		data, err := plaintext.ReadFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("%q in %s must name a file of tokens: %w", list.setting, p.Path(ConfigFile), err)
 		}
@@ -93,7 +94,7 @@ func isReachedFromAfar(replica *pool.Member) bool {
 
 // ReadPrivate reads a file of tokens, unless other users can too.
 func ReadPrivate(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := plaintext.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,6 @@ import (
 // A meter may be out by this much, and by this share of its unit's pmax.
 const meterMW, meterShare = 1, 0.02
 
-// A true reading may be outside its unit's range by this share of that or, for even the smallest unit, by this much.
-const overloadShare, smallUnitMW = 0.2, 2
-
 // setPoints are the region's outputs in the dispatch in force.
 type setPoints struct {
 	interval uint64
@@ -74,30 +71,8 @@ func (s *Store) unreachable(interval uint64) (flagged []string) {
 
 // withPossibleTelemetry returns inputs without the readings that are far outside their units' ranges.
 func withPossibleTelemetry(r *grid.Region, in grid.Inputs) grid.Inputs {
-	if len(in.Telemetry) == 0 {
-		return in
-	}
-	ranges := map[int]outputRange{}
-	for i, g := range offered(r.Gens, in) {
-		ranges[g.ID] = rangeOf(&g, &r.Gens[i])
-	}
-	in.Telemetry = latest(in.Telemetry, func(t grid.Telemetry) bool { return ranges[t.Gen].allows(t.MW) })
+	in, _ = in.WithPossibleTelemetry(r)
 	return in
-}
-
-// An outputRange is all that a unit is known to be able to make.
-type outputRange struct{ lowMW, highMW float64 }
-
-// rangeOf also takes the unit as the region's file has it, since one that has just been derated may be above its pmax.
-func rangeOf(g, rated *grid.Gen) outputRange {
-	return outputRange{min(0, g.MinMW, rated.MinMW), max(0, g.MaxMW, rated.MaxMW)}
-}
-
-func (r outputRange) beyondMW(mw float64) float64 { return max(r.lowMW-mw, mw-r.highMW, 0) }
-
-// allows reports whether a reading can be true. Units do run over their ratings, but not by much.
-func (r outputRange) allows(mw float64) bool {
-	return r.beyondMW(mw) <= max(overloadShare*(r.highMW-r.lowMW), smallUnitMW)
 }
 
 // A start is an output that a unit may have had, some minutes before a reading.
@@ -108,13 +83,13 @@ type start struct {
 
 // whyUnreachable passes a reading that is within reach of any start, so that one bad reading does not taint the next.
 func whyUnreachable(g, rated *grid.Gen, starts []start) string {
-	mw, r := *g.TelemetryMW, rangeOf(g, rated)
-	slackMW := meterMW + meterShare*r.highMW
+	mw, r := *g.TelemetryMW, grid.RangeOf(g, rated)
+	slackMW := meterMW + meterShare*r.HighMW
 	switch {
-	case !r.allows(mw):
-		return fmt.Sprintf("but it ranges from %.10g to %.10g MW, so that is not bid", r.lowMW, r.highMW)
-	case r.beyondMW(mw) > slackMW:
-		return fmt.Sprintf("but it ranges from %.10g to %.10g MW", r.lowMW, r.highMW)
+	case !r.Allows(mw):
+		return fmt.Sprintf("but it ranges from %.10g to %.10g MW, so that is not bid", r.LowMW, r.HighMW)
+	case r.BeyondMW(mw) > slackMW:
+		return fmt.Sprintf("but it ranges from %.10g to %.10g MW", r.LowMW, r.HighMW)
 	}
 	reaches := func(from start) bool {
 		// A unit jumps to its pmin as it starts, and falls to a new pmax at once.

@@ -48,7 +48,7 @@ mpc.dclinecost = [2 0 0 2 3 1; 2 0 0 2 0 0; 2 0 0 2 0 0; 2 0 0 2 0 0];`
 func TestBadLinksNameTheirLine(t *testing.T) {
 	for statement, want := range map[string]string{
 		"mpc.dcline = [1 9 1 0 0 0 0 1 1 0 5 0 0 0 0 0 0];":     "bus 9 is not in",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.01];": "two opposed links",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.51];": "may not run backwards",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 6 5 0 0 0 0 0 0];":     "is above max_mw",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 NaN 0 0 0 0 0 0];":   "max_mw is",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 -1 0];":    "LOSS0 is",

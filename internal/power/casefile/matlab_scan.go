@@ -24,8 +24,7 @@ type scanner struct {
 }
 
 func newScanner(data []byte) *scanner {
-	text := strings.TrimPrefix(string(data), "\ufeff")
-	text = strings.ReplaceAll(strings.ReplaceAll(text, "\r\n", "\n"), "\r", "\n")
+	text := strings.ReplaceAll(strings.ReplaceAll(string(data), "\r\n", "\n"), "\r", "\n")
 	return &scanner{rest: text, line: 1, blank: true}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // UnmodelledTables are those that a case may be read without: the ones that must be, and then some that need not.
-var UnmodelledTables = append(slices.Clone(refusedTables), reserveField, linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection)
+var UnmodelledTables = append(slices.Clone(refusedTables), reserveField, linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection, rawSwitchRating)
 
 // refusedTables are the tables of a case that would change the answer of MATPOWER or
 // PowerModels, but that the DC model has no place for. Both pass over any other table, as we do.

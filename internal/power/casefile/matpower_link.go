@@ -2,6 +2,7 @@ package casefile
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -45,19 +46,31 @@ func (c *caseBuilder) addLink(v []float64) error {
 	if err := cmp.Or(c.checkBus(v[dcFrom]), c.checkBus(v[dcTo]), grid.Within("the status", v[dcStatus], grid.MaxID)); err != nil {
 		return grid.About("link", id, err)
 	}
-	l := grid.CaseLink{ID: id, From: int(v[dcFrom]), To: int(v[dcTo]), InService: v[dcStatus] > 0, Loss0MW: v[dcLoss0], Loss1: v[dcLoss1],
-		MinMW: shiftIfNegative(v[dcMin], v[dcLoss0]), MaxMW: shiftIfNegative(v[dcMax], v[dcLoss0])}
+	l := grid.CaseLink{ID: id, From: int(v[dcFrom]), To: int(v[dcTo]), InService: v[dcStatus] > 0, Loss0MW: v[dcLoss0], Loss1: v[dcLoss1]}
+	l.MinMW, l.MaxMW = atFromBus(l, v[dcMin]), atFromBus(l, v[dcMax])
 	// Cases write "no limit" as Inf or as some huge number.
 	l.MinMW, l.MaxMW = max(l.MinMW, -grid.MaxMW), min(l.MaxMW, grid.MaxMW)
 	l.ScheduledMW = min(max(v[dcPF], l.MinMW), l.MaxMW)
 	c.Links = append(c.Links, l)
+	if l.Loss1 > 0 && l.MinMW < 0 {
+		c.Remarks = append(c.Remarks, fmt.Sprintf("link %d is read as a cable, which loses its LOSS1 either way and runs one way in an interval. "+
+			"MATPOWER would have it make power when it runs backwards", id))
+	}
 	return l.Validate()
 }
 
-// shiftIfNegative moves a limit from one end of a link to the other. MATPOWER holds a negative one at the to-bus.
-func shiftIfNegative(limitMW, byMW float64) float64 {
+// atFromBus restates one of a link's limits. MATPOWER holds a negative one at the to-bus.
+func atFromBus(l grid.CaseLink, limitMW float64) float64 {
 	if limitMW < 0 {
-		return limitMW + byMW
+		return (limitMW + l.Loss0MW) * (1 - l.Loss1)
+	}
+	return limitMW
+}
+
+// asWritten undoes atFromBus.
+func asWritten(l grid.CaseLink, limitMW float64) float64 {
+	if limitMW < 0 {
+		return l.DeliveredMW(limitMW)
 	}
 	return limitMW
 }
@@ -69,7 +82,7 @@ func appendLinks(c *grid.Case, out []byte) []byte {
 	const columns = "fbus tbus status Pf Pt Qf Qt Vf Vt Pmin Pmax QminF QmaxF QminT QmaxT loss0 loss1"
 	out = appendTable(out, linkField, columns, c.Links, func(l grid.CaseLink) []float64 {
 		return []float64{float64(l.From), float64(l.To), status(l.InService), l.ScheduledMW, l.DeliveredMW(l.ScheduledMW), 0, 0, 1, 1,
-			shiftIfNegative(l.MinMW, -l.Loss0MW), shiftIfNegative(l.MaxMW, -l.Loss0MW), 0, 0, 0, 0, l.Loss0MW, l.Loss1}
+			asWritten(l, l.MinMW), asWritten(l, l.MaxMW), 0, 0, 0, 0, l.Loss0MW, l.Loss1}
 	})
 	var costs []grid.Gen
 	for _, l := range c.Links {

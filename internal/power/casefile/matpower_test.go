@@ -18,7 +18,7 @@ import (
 const plainCase = gridtest.FourBuses
 
 // wildCase says the same as plainCase, in every way that real files do.
-const wildCase = "\ufeff" + `% mpc.bus = [ 1 2 3 ];  it's a comment, in Latin-1: ` + "\xe9" + `
+const wildCase = `% mpc.bus = [ 1 2 3 ];  it's a comment, with an accent: é
 function [s] = four()
 %{
 s.baseMVA = 1;

@@ -43,7 +43,10 @@ func Parse(file string, data []byte, opts RawOptions) (*grid.Case, error) {
 	if err := CheckFormat(file); err != nil {
 		return nil, err
 	}
-	data = plaintext.Decode(data)
+	data, err := plaintext.Decode(file, data)
+	if err != nil {
+		return nil, err
+	}
 	if !bytes.Contains(data, []byte("\n")) { // its lines end in CR alone
 		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}

@@ -43,25 +43,27 @@ type rawParser struct {
 	version int
 	baseMVA float64
 
-	buses        map[int]*rawBus
-	references   []int
-	gens         []rawItem[grid.Gen]
-	branches     []rawItem[grid.CaseBranch]
-	links        []rawItem[grid.CaseLink]
-	demands      []rawDemand
-	transformers []rawTransformer
-	corrections  map[int]correctionTable
-	lineOf       map[string]int      // where each thing was first listed
-	remarks      map[string][]string // the things that each is about
+	buses          map[int]*rawBus
+	references     []int
+	gens           []rawItem[grid.Gen]
+	branches       []rawItem[grid.CaseBranch]
+	links          []rawItem[grid.CaseLink]
+	demands        []rawDemand
+	conductancesPU map[string][2]float64 // at the ends of those lines that have any
+	transformers   []rawTransformer
+	corrections    map[int]correctionTable
+	lineOf         map[string]int      // where each thing was first listed
+	remarks        map[string][]string // the things that each is about
 
 	nodes    map[nodeKey]*rawNode
-	switches []rawSwitch    // that are open, or join two of the file's buses
+	switches []rawSwitch    // that are open, have a rating, or join two of the file's buses
 	moved    map[rawEnd]int // to a new bus, or to 0 if it is cut off
 }
 
 func newRawParser(file string, opts RawOptions) *rawParser {
 	return &rawParser{rawScanner: rawScanner{file: file}, RawOptions: opts, buses: map[int]*rawBus{}, corrections: map[int]correctionTable{},
-		lineOf: map[string]int{}, remarks: map[string][]string{}, nodes: map[nodeKey]*rawNode{}, moved: map[rawEnd]int{}}
+		lineOf: map[string]int{}, remarks: map[string][]string{}, nodes: map[nodeKey]*rawNode{}, moved: map[rawEnd]int{},
+		conductancesPU: map[string][2]float64{}}
 }
 
 type rawBus struct {
@@ -76,19 +78,30 @@ type rawBus struct {
 // generator is Unpriced. It has no row numbers either: see rawItem for those that it gets.
 func ParseRaw(file string, data []byte, opts RawOptions) (*grid.Case, error) {
 	p := newRawParser(file, opts)
-	p.rest = strings.TrimPrefix(string(data), "\ufeff")
+	p.rest = string(data)
 	p.readHeading()
-	p.section("bus", p.addBus)
-	p.section("load", p.addLoad)
-	p.section("fixed shunt", p.addShunt)
-	p.section("generator", p.addGen)
-	p.section("branch", p.addLine)
-	if p.version >= 34 {
-		p.section("switching device", p.addSwitch)
+	for _, s := range p.mainSections() {
+		p.section(s.name, s.read)
 	}
-	p.section("transformer", p.readTransformer)
 	p.readLaterSections()
+	if p.err != nil {
+		return nil, p.explainLacking(data, p.err)
+	}
 	return p.finish()
+}
+
+type sectionReader struct {
+	name string
+	read func(rawRecord)
+}
+
+// mainSections are those as far as the transformers, in order.
+func (p *rawParser) mainSections() []sectionReader {
+	list := []sectionReader{{"bus", p.addBus}, {"load", p.addLoad}, {"fixed shunt", p.addShunt}, {"generator", p.addGen}, {"branch", p.addLine}}
+	if p.version >= 34 {
+		list = append(list, sectionReader{"switching device", p.addSwitch})
+	}
+	return append(list, sectionReader{"transformer", p.readTransformer})
 }
 
 func (p *rawParser) readHeading() {
@@ -235,14 +248,8 @@ func (p *rawParser) addLine(r rawRecord) {
 	b := grid.CaseBranch{From: from.ID, To: to.ID, ReactancePU: r.number(4, "X", required), InService: r.inService(shunts + 4)}
 	b.ResistancePU = r.number(3, "R", 0)
 	thing := p.addBranch(r, p.rated(b, r, p.branchRating), r.id(2), name)
-	if !b.InService || from.Isolated || to.Isolated {
-		return
-	}
-	if pu := r.number(shunts, "GI", 0); pu != 0 {
-		p.demands = append(p.demands, rawDemand{rawEnd: rawEnd{thing, from.ID}, line: r.line, farBus: to.ID, shuntMW: p.baseMVA * pu})
-	}
-	if pu := r.number(shunts+2, "GJ", 0); pu != 0 {
-		p.demands = append(p.demands, rawDemand{rawEnd: rawEnd{thing, to.ID}, line: r.line, farBus: from.ID, shuntMW: p.baseMVA * pu})
+	if pu := [2]float64{r.number(shunts, "GI", 0), r.number(shunts+2, "GJ", 0)}; pu != [2]float64{} {
+		p.conductancesPU[thing] = pu
 	}
 }
 

@@ -12,11 +12,10 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// A rawDemand is a load, a shunt or the conductance at a line's end, which counts if the switches leave it connected.
+// A rawDemand is a load or a shunt, which counts if the switches leave it connected.
 type rawDemand struct {
 	rawEnd
 	line            int
-	farBus          int // of a line
 	loadMW, shuntMW float64
 }
 
@@ -47,7 +46,6 @@ func (p *rawParser) addDemands() {
 	for _, d := range p.demands {
 		connected := true
 		p.place(d.thing, &d.bus, &connected)
-		p.place(d.thing, &d.farBus, &connected)
 		if b := p.buses[d.bus]; connected {
 			b.LoadMW += d.loadMW
 			b.ShuntMW += d.shuntMW
@@ -81,7 +79,24 @@ func (p *rawParser) listBranches(c *grid.Case) {
 		item.check(&p.rawScanner, grid.About("branch", b.ID, cmp.Or(grid.Within("the reactance", row.ReactancePU, math.MaxFloat32),
 			grid.Within("the tap ratio", row.Tap, math.MaxFloat32), grid.Within("the phase shift", row.ShiftDeg, fullTurnDeg))))
 		item.check(&p.rawScanner, b.Validate())
+		p.addLeakages(c, item, b)
 		c.Branches, c.Names.Branches = append(c.Branches, row), append(c.Names.Branches, grid.Name{ID: item.id, Name: item.name})
+	}
+}
+
+// addLeakages takes the conductance at a line's ends at 1 p.u.
+func (p *rawParser) addLeakages(c *grid.Case, item rawItem[grid.CaseBranch], line grid.Branch) {
+	for side, id := range [2]int{line.From, line.To} {
+		mw := p.baseMVA * p.conductancesPU[item.thing][side]
+		if mw == 0 {
+			continue
+		}
+		c.Leakages = append(c.Leakages, grid.Leakage{Branch: line.ID, Bus: id, MW: mw})
+		item.check(&p.rawScanner, grid.About("branch", line.ID, grid.Within("its leakage", mw, grid.MaxMW)))
+		if bus := p.buses[id]; line.InService {
+			bus.ShuntMW += mw
+			p.fail(item.line, bus.Validate())
+		}
 	}
 }
 

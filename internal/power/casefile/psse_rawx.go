@@ -140,8 +140,7 @@ func (x *rawxParser) decode() {
 	var file struct {
 		Network map[string]rawxTable `json:"network"`
 	}
-	// Names may be in an old encoding, as a RAW file's may.
-	err := json.Unmarshal(x.data, &file, jsontext.AllowInvalidUTF8(true))
+	err := json.Unmarshal(x.data, &file)
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		x.fail(x.lineAt(syntax.ByteOffset), fmt.Errorf("this is not the JSON of a whole RAWX file: %w", syntax.Err))
 	}
@@ -153,6 +152,14 @@ func (x *rawxParser) decode() {
 		x.fail(1, errors.New("this is not RAWX, which has one network.caseid. Other JSON, such as pandapower's or PowerModels', is not read: "+saveAs))
 	}
 	x.tables = file.Network
+	if _, has := x.tables["bus"]; !has {
+		x.fail(1, errors.New("the file has no table network.bus: is it a whole case?"))
+	}
+	for _, name := range []string{"load", "generator", "acline"} {
+		if _, has := x.tables[name]; !has {
+			x.remark("the file lacks these tables, so the grid has no such equipment", "network."+name)
+		}
+	}
 }
 
 // each passes every row of a table to read, as the records whose fields are listed.

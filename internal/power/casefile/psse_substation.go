@@ -17,6 +17,7 @@ import (
 //   - Another section that has a branch and something else becomes a new bus.
 //   - Whatever is in any other section, or at a dead node, is out of service. It stays at the file's
 //     bus, so that an input can put it back.
+//   - A section is parted again at each closed switch that has a rating: see psse_rated_switch.go.
 //   - A switch between two buses, new or old, is a branch.
 
 // The kinds of equipment, as the words that begin a rawItem's thing.
@@ -58,15 +59,21 @@ type rawNode struct {
 	dead      bool
 	terminals []rawTerminal
 	joined    *rawNode // leads to the node that stands for its section; nil in that one
-	placedAt  int      // in that node, the bus that the section has become, or 0
+	unrated   *rawNode // likewise, for its piece
+	placedAt  int      // the bus that it has become part of, or 0
 }
 
 func (n *rawNode) section() *rawNode {
-	for n.joined != nil {
-		if n.joined.joined != nil {
-			n.joined = n.joined.joined
+	return rootOf(n, func(n *rawNode) **rawNode { return &n.joined })
+}
+
+// rootOf follows one kind of link to its end, and shortens the way.
+func rootOf(n *rawNode, link func(*rawNode) **rawNode) *rawNode {
+	for next := *link(n); next != nil; next = *link(n) {
+		if further := *link(next); further != nil {
+			*link(n) = further
 		}
-		n = n.joined
+		n = *link(n)
 	}
 	return n
 }
@@ -131,8 +138,20 @@ func (p *rawParser) addNodeSwitch(substation int, r rawRecord) {
 		for _, n := range []*rawNode{from, to} {
 			n.terminals = append(n.terminals, rawTerminal{rawEnd{s.thing, n.bus.ID}, r.line, true})
 		}
-	case from.section() != to.section():
-		to.section().joined = from.section()
+	default:
+		p.join(s)
+	}
+}
+
+// join takes a closed switch inside one of the file's buses.
+func (p *rawParser) join(s rawSwitch) {
+	if from, to := s.from.section(), s.to.section(); from != to {
+		to.joined = from
+	}
+	if p.hasRating(s) {
+		p.switches = append(p.switches, s)
+	} else if from, to := s.from.piece(), s.to.piece(); from != to {
+		to.unrated = from
 	}
 }
 
@@ -171,11 +190,28 @@ func (p *rawParser) addTerminal(substation int, r rawRecord, idAt int) {
 	n.terminals = append(n.terminals, t)
 }
 
-// A rawSection has the terminals of the nodes that are joined to its root.
+// A rawSection has some nodes that closed switches join, and their terminals.
 type rawSection struct {
-	root, lowest *rawNode
-	terminals    []rawTerminal
-	carriers     int // how many of those carry power to another bus
+	lowest    *rawNode
+	nodes     []*rawNode
+	terminals []rawTerminal
+	carriers  int  // how many of those carry power to another bus
+	coupled   bool // it is a piece, which only a closed switch's rating parts from the rest
+}
+
+func (s *rawSection) add(n *rawNode) {
+	s.nodes, s.terminals = append(s.nodes, n), append(s.terminals, n.terminals...)
+	for _, t := range n.terminals {
+		if t.carries {
+			s.carriers++
+		}
+	}
+}
+
+func (s *rawSection) placeAt(bus int) {
+	for _, n := range s.nodes {
+		n.placedAt = bus
+	}
 }
 
 // sectionsByBus lists each bus's sections in the order of their lowest nodes.
@@ -185,15 +221,10 @@ func (p *rawParser) sectionsByBus() map[int][]*rawSection {
 	for _, n := range slices.SortedFunc(maps.Values(p.nodes), inOrder) {
 		s := byRoot[n.section()]
 		if s == nil {
-			s = &rawSection{root: n.section(), lowest: n}
-			byRoot[s.root], byBus[n.bus.ID] = s, append(byBus[n.bus.ID], s)
+			s = &rawSection{lowest: n}
+			byRoot[n.section()], byBus[n.bus.ID] = s, append(byBus[n.bus.ID], s)
 		}
-		s.terminals = append(s.terminals, n.terminals...)
-		for _, t := range n.terminals {
-			if t.carries {
-				s.carriers++
-			}
-		}
+		s.add(n)
 	}
 	return byBus
 }
@@ -205,7 +236,7 @@ func (p *rawParser) splitBuses() {
 		p.splitBus(p.buses[id], sections[id])
 	}
 	for _, s := range p.switches {
-		s.value.From, s.value.To = s.from.section().placedAt, s.to.section().placedAt
+		s.value.From, s.value.To = s.from.placedAt, s.to.placedAt
 		if s.value.From != 0 && s.value.To != 0 && s.value.From != s.value.To {
 			s.thing = "" // its ends have their places
 			p.branches = append(p.branches, s.rawItem)
@@ -219,15 +250,21 @@ func (p *rawParser) splitBus(bus *rawBus, sections []*rawSection) {
 	}
 	var main *rawSection
 	for _, s := range sections {
-		if !s.root.dead && (main == nil || cmp.Or(len(s.terminals)-len(main.terminals), s.carriers-main.carriers) > 0) {
+		if !s.lowest.dead && (main == nil || cmp.Or(len(s.terminals)-len(main.terminals), s.carriers-main.carriers) > 0) {
 			main = s
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(sections), func(s *rawSection) bool { return s == main || s.isCutOff() })
-	p.addSections(bus, others)
+	var pieces []*rawSection
 	for _, s := range sections {
+		if s == main || !s.isCutOff() {
+			pieces = append(pieces, s.partOff(s == main)...)
+		}
+	}
+	p.addSections(bus, slices.Concat(others, pieces))
+	for _, s := range slices.Concat(sections, pieces) {
 		if s == main {
-			s.root.placedAt = bus.ID
+			s.placeAt(bus.ID)
 			continue
 		}
 		for _, t := range s.terminals {
@@ -235,25 +272,29 @@ func (p *rawParser) splitBus(bus *rawBus, sections []*rawSection) {
 			if _, listed := p.lineOf[t.thing]; !listed {
 				p.fail(t.line, fmt.Errorf("%s has this terminal, but is not in the file", t.thing))
 			}
-			p.moved[t.rawEnd] = s.root.placedAt
+			p.moved[t.rawEnd] = s.lowest.placedAt
 		}
 	}
 }
 
 // isCutOff reports whether no power can flow through a section.
-func (s *rawSection) isCutOff() bool { return s.root.dead || s.carriers == 0 || len(s.terminals) < 2 }
+func (s *rawSection) isCutOff() bool { return s.lowest.dead || s.carriers == 0 || len(s.terminals) < 2 }
 
 // addSections makes new buses out of one of the file's.
 func (p *rawParser) addSections(bus *rawBus, sections []*rawSection) {
 	if len(sections) >= plainNumbers { // higher numbers are those of star points
-		p.fail(sections[plainNumbers-1].lowest.line, fmt.Errorf("bus %d is split into more than %d parts", bus.ID, plainNumbers))
+		p.fail(sections[plainNumbers-1].lowest.line, fmt.Errorf("bus %d is split into more than %d parts, by switches that are open or have ratings", bus.ID, plainNumbers))
 		return
 	}
 	for i, id := range numberSections(bus.ID, sections) {
 		key := fmt.Sprintf(grid.SplitBusName, bus.ID, sections[i].lowest.node)
-		p.buses[id] = &rawBus{CaseBus: grid.CaseBus{Bus: grid.Bus{ID: id}, Area: bus.Area, Beside: bus.ID}, name: key}
-		p.remark("open switches split off these buses, named by bus and node, whose loads are their own in any input", key)
-		sections[i].root.placedAt = id
+		p.buses[id] = &rawBus{CaseBus: grid.CaseBus{Bus: grid.Bus{ID: id}, Area: bus.Area, Beside: bus.ID, Coupled: sections[i].coupled}, name: key}
+		cause := "open switches"
+		if sections[i].coupled {
+			cause = "closed switches with ratings"
+		}
+		p.remark(cause+" split off these buses, named by bus and node, whose loads are their own in any input", key)
+		sections[i].placeAt(id)
 	}
 }
 

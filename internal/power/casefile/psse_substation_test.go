@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/casefile"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // Bus 2 has two bars. The first has line 1-2 and two loads, and the second has line 2-3 and a unit.
@@ -14,7 +15,7 @@ import (
 func twoBars(open ...int) map[string]string {
 	substation := "7,'S'\n1,'',2\n2,'',2\n3,'',2\n4,'',2\n5,'',2\n0\n"
 	for i, nodes := range []string{"1,2", "1,3", "1,4", "2,5"} {
-		substation += fmt.Sprintf("%s,'1','B%d',2,%d,1,0.001,70\n", nodes, i, map[bool]int{false: 1}[slices.Contains(open, i)])
+		substation += fmt.Sprintf("%s,'1','B%d',2,%s\n", nodes, i, map[bool]string{false: "1,1,0.001", true: "0,1,0.001,70"}[slices.Contains(open, i)])
 	}
 	return map[string]string{
 		"load": "2,'1',1,,,50\n2,'2',1,,,7", "gen": "2,'1',<G>,1,,80,0", "branch": "1,2,'1',0,0.1\n3,2,'1',0,0.1",
@@ -122,6 +123,29 @@ func TestASplitBusKeepsItsNumberWhenAnotherBreakerOpens(t *testing.T) {
 		displaced := n == 100 // it asks for node 3's number
 		if alone := numbersWith(n)[name]; together[name] == 0 || (alone != together[name]) != displaced {
 			t.Errorf("%s has the number %d alone, and %d among %v", name, alone, together[name], together)
+		}
+	}
+}
+
+func TestARatingOnAClosedSwitchKeepsTheLoadsAndWhatIsCutOff(t *testing.T) {
+	for _, open := range [][]int{nil, {0}, {1}, {2}, {3}, {0, 1}, {0, 3}} {
+		records := twoBars(open...)
+		plain := parseRaw(t, 35, records)
+		records["substation"] = strings.ReplaceAll(records["substation"], ",1,1,0.001\n", ",1,1,0.001,70\n")
+		rated := parseRaw(t, 35, records)
+		checkRegions(t, rated)
+		state := func(c *grid.Case) string {
+			loadMW := 0.0
+			for _, b := range c.Buses {
+				loadMW += b.LoadMW
+			}
+			return fmt.Sprint(loadMW, c.Gens[0].InService, branchCalled(t, c, "1-2-1").InService, branchCalled(t, c, "3-2-1").InService)
+		}
+		if state(plain) != state(rated) {
+			t.Errorf("with %v open: %s with no ratings, and %s with", open, state(plain), state(rated))
+		}
+		if open == nil && (len(rated.Branches) != 6 || branchCalled(t, rated, "B0").LimitMW != 70) {
+			t.Errorf("the four switches should be branches: %+v", rated.Branches)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package casefile_test
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"strings"
@@ -141,21 +142,27 @@ func TestAWholeRecordOfWholeNumbersHasNoDecimalComma(t *testing.T) {
 	}
 }
 
-func TestANameKeepsItsAccentsInAFileThatWindowsSaved(t *testing.T) {
-	c, err := casefile.Parse("case.raw", rawFile(33, map[string]string{"bus": "4,'M\xdcHLE'"}), casefile.RawOptions{})
+func TestAStrayByteIsNamedByItsLineAndGarblesNoName(t *testing.T) {
+	text := rawFile(33, map[string]string{"bus": "4,'MÜHLE'"})
+	c, err := casefile.Parse("case.raw", append([]byte("\ufeff"), text...), casefile.RawOptions{})
 	if err != nil || c.Names.Buses.Of(4) != "MÜHLE" {
 		t.Errorf("got %+v and %v", c, err)
 	}
+	_, err = casefile.Parse("case.raw", bytes.Replace(text, []byte("title"), []byte("PSS\xaeE"), 1), casefile.RawOptions{})
+	if !strings.HasPrefix(fmt.Sprint(err), "case.raw:2: this line has a byte that is not UTF-8") {
+		t.Error(err)
+	}
 }
 
-func TestARecordThatIsTooWideIsRefused(t *testing.T) {
-	wide := strings.Repeat(",0", 1<<16)
-	for file, data := range map[string]string{
-		"case.raw":  string(rawFile(33, map[string]string{"switched": "1" + wide})),
-		"case.rawx": strings.Replace(rawxFile, "[[1]]", "[[1"+wide+"]]", 1),
-	} {
-		if _, err := casefile.Parse(file, []byte(data), casefile.RawOptions{}); !strings.Contains(fmt.Sprint(err), "far more than any") {
-			t.Errorf("%s: %v", file, err)
+func TestASectionThatIsLeftOutIsNamed(t *testing.T) {
+	whole := string(rehearsalRaw(t))
+	for _, section := range []string{"LOAD", "FIXED SHUNT", "GENERATOR", "BRANCH"} {
+		end := strings.Index(whole, "END OF "+section+" DATA")
+		previous := strings.LastIndex(whole[:end], "END OF")
+		afterLine := func(at int) int { return at + strings.Index(whole[at:], "\n") + 1 }
+		_, err := casefile.ParseRaw("f", []byte(whole[:afterLine(previous)]+whole[afterLine(end):]), casefile.RawOptions{})
+		if !strings.Contains(fmt.Sprint(err), "lack its "+strings.ToLower(section)+" data") {
+			t.Errorf("%s: %v", section, err)
 		}
 	}
 }

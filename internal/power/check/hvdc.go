@@ -89,7 +89,7 @@ func helpGains(f *model.LinkFlow, shares [2]float64, p grid.Penalties) (byMore, 
 		worthOf = model.WorthOf
 	}
 	from := worthOf(shares[0])
-	gain, size := from-(1-f.Loss1)*worthOf(shares[1]), max(math.Abs(from), 1)
+	gain, size := from-f.Delivered()*worthOf(shares[1]), max(math.Abs(from), 1)
 	switch {
 	case p.Format3:
 		return gain, -gain, sameWorthInFormat3 * size

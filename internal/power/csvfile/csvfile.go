@@ -106,7 +106,10 @@ func (f Format) Read(path string, add func(row []float64) error) error {
 
 // Parse is Read for a file's content. The path is only for errors.
 func (f Format) Parse(path string, data []byte, add func(row []float64) error) error {
-	text := textOf(data)
+	text, err := textOf(path, data)
+	if err != nil {
+		return err
+	}
 	if isEmpty(text) {
 		return fmt.Errorf("%s is empty, as after a failed export: to say nothing, give it the header %s", path, f.Header)
 	}
@@ -122,7 +125,8 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 
 // Equipment lists what a good file gives by number, and the names that it gives. They are in the format's second column.
 func (f Format) Equipment(data []byte) (numbered []int, named []string) {
-	l, fault := f.layoutOf(textOf(data))
+	text, _ := textOf(f.Name, data) // Parse reports what is wrong
+	l, fault := f.layoutOf(text)
 	if fault != nil {
 		return nil, nil
 	}

@@ -160,19 +160,18 @@ func (l *layout) others() (places []int) {
 
 // checkHeadings lets a column be left out only if it may be empty, and no other heading has its name.
 func (l *layout) checkHeadings() error {
-	others := l.others()
 	for i, column := range l.columns {
-		name, lacking := fold(column), l.at[i] < 0
-		for _, at := range others {
-			if l.headings[at] == name {
-				return fmt.Errorf("the header has %s twice", column)
-			}
-			if lacking && l.mayLack(i) && strings.Contains(l.headings[at], name) {
-				return l.couldBe(at, column)
-			}
+		if slices.ContainsFunc(l.others(), func(at int) bool { return l.headings[at] == fold(column) }) {
+			return fmt.Errorf("the header has %s twice", column)
 		}
-		if lacking && !l.mayLack(i) {
+		if l.at[i] >= 0 {
+			continue
+		}
+		if !l.mayLack(i) {
 			return fmt.Errorf("the header lacks the column %s: it needs %s, in any order", column, l.Header)
+		}
+		if err := l.checkLeftOut(column); err != nil {
+			return err
 		}
 	}
 	return nil

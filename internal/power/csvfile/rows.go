@@ -63,9 +63,9 @@ func (l *layout) parse(add func(row []float64) error) *lineError {
 	for _, column := range l.columns {
 		r.finders = append(r.finders, l.words[column])
 	}
-	unread := l.watchUnread()
+	var marked markedRows
 	fault := l.eachRow(func(cells []string, line int) error {
-		unread.see(cells, line)
+		marked.see(l, cells, line)
 		if err := r.read(cells, line); err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (l *layout) parse(add func(row []float64) error) *lineError {
 	if fault != nil && doubt != nil && doubt.line == fault.line {
 		return doubt
 	}
-	return cmp.Or(fault, doubt, unread.check())
+	return cmp.Or(fault, doubt, marked.check())
 }
 
 func (r *rowReader) read(cells []string, line int) (err error) {

@@ -18,12 +18,12 @@ var errTooWide = fmt.Errorf("this row is longer than %d KiB: is a quote left ope
 const commentMark = "# "
 
 // textOf returns a file as UTF-8, with each line ended by LF alone.
-func textOf(data []byte) []byte {
-	text := plaintext.Decode(data)
+func textOf(name string, data []byte) ([]byte, error) {
+	text, err := plaintext.Decode(name, data)
 	if !bytes.Contains(text, []byte("\r")) {
-		return text
+		return text, err
 	}
-	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
 }
 
 // isComment is for a line as someone typed it, which need not be CSV.

@@ -77,9 +77,31 @@ func TestAPointCouldGroupThousandsUnlessCommasPartTheCells(t *testing.T) {
 	})
 }
 
-func TestANameIsFoundInAFileThatWindowsSaved(t *testing.T) {
+func TestNoValueInAColumnOfTheUsersOwnHasAFileRefused(t *testing.T) {
+	const want = "[1 2 0 9 NaN][1 3 0 9 NaN]"
+	for _, column := range []string{
+		"note offline wet", "note offline ", "ticket #4711 phone", "ticket #4711 ", "ticket #4711 #4712",
+		"approved yes no", "shift 0 1", "code OUT ON", "comment out-of-service running",
+	} {
+		cells := strings.Split(column, " ")
+		expect(t, []reading{
+			{offers, fmt.Sprintf("%s,interval,gen,pmin,pmax\n%s,1,2,0,9\n%s,1,3,0,9\n", cells[0], cells[1], cells[2]), want},
+			{offers, fmt.Sprintf("interval,gen,pmin,pmax,%s\n1,2,0,9,%s\n1,3,0,9,%s\n", cells[0], cells[1], cells[2]), want},
+		})
+	}
+	expect(t, []reading{
+		{offers, "interval,gen,status,ticket,generated_at,admin\n1,2,0,4711,2027-03-01,7\n", "[1 2 NaN NaN 0]"},
+		{loads, "row,interval,bus,mw\n1,1,7,5\n#2,1,8,5\n", "f:3: this could be a row or a comment"},
+		{loads, "note,interval,bus,mw\n,1,7,5\n#,1,8,5\n", "f:3: this could be a row or a comment"},
+	})
+}
+
+func TestANameIsFoundOrItsEncodingIsBlamed(t *testing.T) {
 	named := loads.Naming((&grid.Names{Buses: grid.NameList{{ID: 3, Name: "MÜHLE"}}}).Directory())
-	expect(t, []reading{{named, "interval,bus,mw\n1,M\xdcHLE,5\n", "[1 3 5]"}})
+	expect(t, []reading{
+		{named, "interval,bus,mw\n1,MÜHLE,5\n", "[1 3 5]"},
+		{named, "interval,bus,mw\n1,M\xdcHLE,5\n", "f:2: this line has a byte that is not UTF-8"},
+	})
 }
 
 func TestARowThatIsTooWideIsRefusedBeforeItIsSplit(t *testing.T) {
@@ -105,7 +127,7 @@ func TestARowThatIsTooWideIsRefusedBeforeItIsSplit(t *testing.T) {
 func TestAStatusColumnIsNotDroppedForOneUnknownValue(t *testing.T) {
 	for _, column := range []string{
 		"state OUT ON ONREG", "state outage normal", "state Ohio", "stat 0 1 2", "staus 0 1 2", "service aus ein",
-		"on 0 1 2", "in 0 1 2", "flag 0 1 n/a", "code OUT ON ONREG", "code O/S I/S",
+		"on 0 1 2", "in 0 1 2", "flag 0 1 n/a", "mode OUT ON ONREG", "mode O/S I/S",
 	} {
 		cells := strings.Fields(column)
 		text := "interval,gen,pmin,pmax," + cells[0] + "\n"

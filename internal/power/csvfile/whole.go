@@ -29,7 +29,7 @@ func (l *layout) isEndRow(cells []string) bool {
 
 // Ended reports whether a file's last row is the word "end", which shows that it was not cut off between two rows.
 func (f Format) Ended(data []byte) bool {
-	text := textOf(data)
+	text, _ := textOf(f.Name, data) // Parse reports what is wrong
 	last, hasLineBreak := lastLine(text)
 	if hasLineBreak && isEnd(string(bytes.Trim(last, padding))) {
 		return true
@@ -53,7 +53,10 @@ func lastLine(text []byte) (line []byte, hasLineBreak bool) {
 
 // CheckWhole sees that a file which its writer left in the middle of a number is not read.
 func (f Format) CheckWhole(data []byte) error {
-	text := textOf(data)
+	text, err := textOf(f.Name, data)
+	if err != nil {
+		return err
+	}
 	if isEmpty(text) {
 		return fmt.Errorf("%s is empty; give it its header line", f.Name)
 	}

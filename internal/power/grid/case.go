@@ -21,6 +21,8 @@ type Case struct {
 	// Links are ascending by ID.
 	Links []CaseLink
 
+	Leakages []Leakage
+
 	Reserves CaseReserves
 	// Transformers are those with three windings, ascending by star point.
 	Transformers []ThreeWindings
@@ -48,8 +50,10 @@ type CaseBus struct {
 	Area     int
 	Isolated bool // type 4: it takes no part, nor does anything that touches it
 	// Beside is set for a bus that the file does not list: the star point of a three-winding
-	// transformer, or a part that open switches split off. It is a listed bus, whose region it shares.
+	// transformer, or a part that switches split off. It is a listed bus, whose region it shares.
 	Beside int
+	// Coupled says that it is such a part only because a closed switch has a rating.
+	Coupled bool
 }
 
 // FirstAddedBus is the lowest number of a bus that a RAW file does not list. Its operator does not choose that number.
@@ -137,6 +141,7 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 		}
 	}
 	c.dealLinks(owner)
+	c.dealLeakages(owner)
 	for _, r := range regions {
 		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
 		r.Names = c.Names.namesFor(r)

@@ -9,6 +9,7 @@ import (
 
 // A CaseLink is an HVDC link: a row of mpc.dcline, numbered from 1, or a two-terminal or VSC line of a
 // PSS/E file. While it carries mw, its From bus gives mw, and its To bus gets mw - Loss0MW - Loss1*mw.
+// One that has a Loss1 loses that share of what the To bus sends, if mw is negative: see cable.go.
 type CaseLink struct {
 	ID, From, To int
 	Name         string
@@ -24,7 +25,9 @@ type CaseLink struct {
 }
 
 // DeliveredMW is what the To bus gets while the From bus gives mw.
-func (l CaseLink) DeliveredMW(mw float64) float64 { return mw - l.Loss0MW - l.Loss1*mw }
+func (l CaseLink) DeliveredMW(mw float64) float64 {
+	return float64(deliveredPerMW(l.Loss1, mw)*mw) - l.Loss0MW
+}
 
 // AsGen returns a generator with the link's limits and cost.
 func (l CaseLink) AsGen() Gen {
@@ -45,8 +48,8 @@ func (l CaseLink) Validate() error {
 		err = fmt.Errorf("LOSS0 is %g MW, but must be 0 or more", l.Loss0MW)
 	case !(l.Loss1 >= 0 && l.Loss1 < 1):
 		err = fmt.Errorf("LOSS1 is %g, but must be 0 or more, and below 1", l.Loss1)
-	case l.Loss1 > 0 && l.MinMW < 0:
-		err = fmt.Errorf("min_mw is %g, but a link with a LOSS1 would make power if it ran backwards: enter two opposed links", l.MinMW)
+	case l.Loss1 > mostCableLoss && l.MinMW < 0:
+		err = fmt.Errorf("min_mw is %g, but a link whose LOSS1 is over %g may not run backwards", l.MinMW, mostCableLoss)
 	case l.C2 < 0:
 		err = fmt.Errorf("the cost is concave (c2 is %g), but c2 must be 0 or more", l.C2)
 	}
@@ -79,6 +82,8 @@ type Link struct {
 	MinMW     float64 `json:"min_mw"`
 	MaxMW     float64 `json:"max_mw"`
 	Ramp      float64 `json:"ramp,omitempty"` // MW a minute; 0 means no limit
+	// StartsBackward says that a cable at rest may run backwards in odd intervals, such as the first, and not in even ones.
+	StartsBackward bool `json:"starts_backward,omitempty"`
 
 	// Reach is where its ramp rate can take it in this interval, limits aside. Only Region.Under sets it.
 	Reach Reach `json:"-"`
@@ -110,7 +115,7 @@ func (l *LinkOutline) Across(region int) int { return l.FromRegion + l.ToRegion 
 
 // InjectionsMW are what a link in service adds to its Buses while it carries mw.
 func (l *LinkOutline) InjectionsMW(mw float64) [2]float64 {
-	return [2]float64{-mw, float64((1-l.Loss1)*mw) - l.Loss0MW}
+	return [2]float64{-mw, float64(l.DeliveredPerMW(mw)*mw) - l.Loss0MW}
 }
 
 // CostPerH is that of a link in service that carries mw.
@@ -184,7 +189,8 @@ func (r *Region) Terminals() (buses []int) {
 // Between returns a case's link as the regions at its ends have it at first.
 func (l CaseLink) Between(fromRegion, toRegion int) Link {
 	outline := LinkOutline{l.ID, l.From, l.To, fromRegion, toRegion, l.Loss0MW, l.Loss1, l.C2, l.C1, l.C0, l.Curve}
-	return Link{LinkOutline: outline, InService: l.InService, MinMW: l.MinMW, MaxMW: l.MaxMW}
+	return Link{LinkOutline: outline, InService: l.InService, MinMW: l.MinMW, MaxMW: l.MaxMW,
+		StartsBackward: l.Loss1 > 0 && l.ScheduledMW < 0}
 }
 
 // dealLinks gives each link to the regions at its ends. owner has the region of each bus that takes part.
@@ -210,10 +216,12 @@ func (l *Link) reach(rampMinutes float64, inForceMW map[int]float64) {
 }
 
 // Date notes the interval for which the region states its links, and its figures for the outside.
+// It follows Under, and decides which way each cable may run.
 func (r *Region) Date(interval uint64) {
 	r.Interval = interval
 	for i := range r.Links {
 		r.Links[i].Interval = interval
+		r.Links[i].steer()
 	}
 }
 

@@ -91,6 +91,8 @@ func (r *Region) checkOutsideLink(l OutsideLink) error {
 	switch {
 	case l.Ramp != 0:
 		err = ErrOutsideRamp
+	case l.IsCable():
+		err = errors.New("it has a LOSS1 and an end outside the pool, so it must run one way: enter one link for each way")
 	case r.Link(l.ID) != nil:
 		err = errors.New("it is listed as both in the pool and outside it")
 	}

@@ -48,6 +48,7 @@ func (r *Region) Validate() error {
 		checkList("outside network", r.Outside, r.checkOutside),
 		checkList("link", r.OutsideLinks, r.checkOutsideLink),
 		r.checkEquivalentUnits(),
+		r.checkLeakages(),
 		r.checkLeads(), r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
 	if err != nil {
 		return fmt.Errorf("region %d: %w", r.ID, err)

@@ -92,6 +92,9 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 		lowMW, highMW := tightest(reaches[0], reaches[len(reaches)-1])
 		f.MinMW, f.MaxMW = f.clip(lowMW), f.clip(highMW)
 	}
+	if f.IsCable() && f.MaxMW > 0 { // neither end has chosen a way, which only liars fail to do
+		f.MinMW = 0
+	}
 	for side, mw := range f.InjectionsMW(f.clip(0)) {
 		f.Reliefs[side] = reliefFor(mw, p)
 		if held, r := ends[side].Held, &f.Reliefs[side]; held != nil {
@@ -156,6 +159,9 @@ func (f *LinkFlow) clip(mw float64) float64 { return min(max(mw, f.MinMW), f.Max
 // LeastMW is the MW nearest to zero that the link may carry. Its bids are measured from there.
 func (f *LinkFlow) LeastMW() float64 { return f.clip(0) }
 
+// Delivered is what the To bus gets for each MW more. A cable's limits leave it one way to run, so this holds throughout them.
+func (f *LinkFlow) Delivered() float64 { return f.DeliveredPerMW(f.MinMW) }
+
 // leastRangeMW is that of a bid. A tilt is a price over a range, and must stay finite.
 const leastRangeMW = 1e-12
 
@@ -171,7 +177,7 @@ func (f *LinkFlow) pieces() []grid.Piece {
 func (f *LinkFlow) untiltedBids(pieces []grid.Piece) (bids []Bid) {
 	for _, p := range pieces {
 		if fromMW := min(max(0, p.FromMW), p.ToMW); p.ToMW-p.FromMW >= leastRangeMW {
-			bids = append(bids, Bid{LowMW: p.FromMW - fromMW, HighMW: p.ToMW - fromMW, ShiftFactors: []float64{-1, 1 - f.Loss1},
+			bids = append(bids, Bid{LowMW: p.FromMW - fromMW, HighMW: p.ToMW - fromMW, ShiftFactors: []float64{-1, f.Delivered()},
 				Price: p.Price + float64(p.Rise*(fromMW-p.FromMW)), Rise: p.Rise})
 		}
 	}
@@ -307,7 +313,7 @@ func (list HVDC) Widen(e *Equivalent, spans []Span) []Span {
 		return e.Exchanges(list.add(e.Buses, make([]float64, len(e.Buses)), func(f *LinkFlow) [2]float64 {
 			mw := f.BaseMW()
 			mw[0] -= f.HelpMW
-			mw[1] += float64((1 - f.Loss1) * f.HelpMW)
+			mw[1] += float64(f.Delivered() * f.HelpMW)
 			for side, r := range f.Reliefs {
 				mw[side] += relief(r) - r.clip(0)
 			}

@@ -4,6 +4,7 @@ package schedule
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -90,6 +91,17 @@ func (s *Schedule) note(interval int) {
 	if at, known := slices.BinarySearch(s.intervals, interval); !known {
 		s.intervals = slices.Insert(s.intervals, at, interval)
 	}
+}
+
+// MeteredIntervals lists, in order, those that have any telemetry.
+func (s *Schedule) MeteredIntervals() []int {
+	metered := map[int]bool{}
+	for _, readings := range s.telemetry {
+		for _, reading := range readings {
+			metered[reading.interval] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(metered))
 }
 
 // Inputs returns all the changes to r up to and including an interval. They

@@ -38,7 +38,7 @@ func withoutLinks(f *facts, regions []*grid.Region, parts []dispatch.Part, inter
 			if err := checkLink(l, ends[l.Link], d.LMP); err != nil {
 				return nil, fmt.Errorf("link %d %w", l.Link, err)
 			}
-			for side, mw := range []float64{-l.MW, l.MW - outline.Loss0MW - outline.Loss1*l.MW} {
+			for side, mw := range []float64{-l.MW, l.MW - outline.Loss0MW - outline.Loss1*max(l.MW, -l.MW/(1-outline.Loss1))} {
 				if at := slices.IndexFunc(regions[i].Buses, func(b grid.Bus) bool { return b.ID == l.Buses[side] }); at >= 0 && l.InService {
 					regions[i].Buses[at].ShuntMW -= mw + l.ReliefMW[side]
 					p.Outputs.LoadMW -= mw + l.ReliefMW[side]

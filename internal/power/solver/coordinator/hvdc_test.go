@@ -576,3 +576,11 @@ func TestVastLinksLeaveOutNoOtherRegionAndCanBeHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestNoEndsCanHaveACableBidBothWaysAtOnce(t *testing.T) {
+	both := grid.CaseLink{ID: 7, From: 1, To: 2, InService: true, MinMW: -100, MaxMW: 100, Loss1: 0.04}.Between(1, 2)
+	f := model.JoinLink([2]model.LinkEnd{{Stated: &both}, {Stated: &both}}, grid.Penalties{})
+	if f.MinMW != 0 || f.MaxMW != 100 || f.Delivered() != 0.96 {
+		t.Errorf("it may carry from %g to %g MW, and delivers %g of each", f.MinMW, f.MaxMW, f.Delivered())
+	}
+}
