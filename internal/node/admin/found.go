@@ -35,7 +35,7 @@ func Assemble(r *Report, enrolments []string, out string, checks Checks,
 		return nil, err
 	}
 	err = cmp.Or(checkMarket(nil, p.Newest()), checkSize(p.Newest(), checks.AllowSmall),
-		checkHasStandIns(nil, p.Newest()), checks.checkCompensation(nil, p.Newest()))
+		checkHasStandIns(nil, p.Newest()), checks.checkCompensation(nil, p.Newest()), checkLimitsAreKept(p.Newest(), standIns))
 	if err != nil {
 		return nil, err
 	}

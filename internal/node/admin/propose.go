@@ -46,7 +46,8 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 		return nil, facts, fmt.Errorf("interval %d has opened already: the next is %s", a.FirstInterval, describeInterval(p, first))
 	}
 	facts = r.Amendment(p, a, next)
-	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now), folder.CheckStandIns(next, o.standIns))
+	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now), folder.CheckStandIns(next, o.standIns),
+		checkLimitsAreKept(next, o.standIns))
 }
 
 func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
