@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/fieldfuzz"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -54,6 +55,7 @@ func oldestPython(f *testing.F) string {
 
 // compareReaders returns a function that wants the same verdict on a dispatch from verify.py and from Go.
 func compareReaders(f *testing.F, allConfirmed bool) func(testing.TB, *pool.Pool, []byte) {
+	readsPython(f)
 	python := exec.Command(oldestPython(f), "-B", "-c", judgeMany, fmt.Sprint(allConfirmed))
 	python.Stderr = os.Stderr
 	questions, answers := must(python.StdinPipe()), bufio.NewReader(must(python.StdoutPipe()))
@@ -177,6 +179,7 @@ documents.Pool(json.load(open(sys.argv[1]))).outcome(json.load(open(sys.argv[2])
 `
 
 func TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled(t *testing.T) {
+	longtest.Medium(t)
 	need(t, "python3")
 	keep := func(*pooltest.Pool) {}
 	for name, c := range map[string]struct {
@@ -206,6 +209,7 @@ func TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled(t *testing.T) {
 			poolPath, path := filepath.Join(t.TempDir(), "pool.json"), filepath.Join(t.TempDir(), "dispatch.json")
 			write(poolPath, p.Pool.Marshal())
 			write(path, must(document.WriteOutcome(p.Pool, o)))
+			readsPython(t)
 			out, err := exec.Command("python3", "-B", "-c", readWithTheChecker, poolPath, path).CombinedOutput()
 			if (err == nil) != c.valid || err != nil && !bytes.Contains(out, []byte("is undispatched")) {
 				t.Errorf("the checker says: %s", out)

@@ -1,11 +1,11 @@
 package docs_test
 
 import (
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/publish/document"
 )
@@ -16,6 +16,7 @@ func TestEveryReaderTakesReservesOnlyAsTheyWereSealed(t *testing.T) {
 }
 
 func TestEveryReaderTakesLossesOnlyAsTheyWereSealed(t *testing.T) {
+	longtest.Medium(t)
 	p := pooltest.ShortOfReserve()
 	p.AddLosses()
 	eachFigureIsSealed(t, p, `"losses":[^}]*"mw":-?`, `"losses":[^}]*"price":`, `"losses":[^}]*"region":`, `"loss_mw":-?`, `"energy":`, `"loss":-?`)
@@ -42,7 +43,7 @@ func eachFigureIsSealed(t *testing.T, p *pooltest.Pool, patterns ...string) {
 			t.Errorf("with a digit after %s: %v", before, err)
 		}
 		write(path, data)
-		if out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
+		if out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
 			t.Errorf("with a digit after %s: %v: %s", before, err, out)
 		}
 	}

@@ -2,11 +2,11 @@ package docs_test
 
 import (
 	"math"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -28,13 +28,14 @@ func readByBoth(t *testing.T, p *pooltest.Pool, o *signed.Outcome, objection str
 	if _, err := document.ReadOutcome(p.Pool, text); (err == nil) != (objection == "") || err != nil && !strings.Contains(err.Error(), objection) {
 		t.Errorf("wanted %q, but Go says: %v", objection, err)
 	}
-	out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput()
+	out, err := verifyPy(t, poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput()
 	if (err == nil) != (objection == "") || !strings.Contains(string(out), objection) {
 		t.Errorf("wanted %q, but Python says: %s", objection, out)
 	}
 }
 
 func TestEveryReaderWorksOutALinksCost(t *testing.T) {
+	longtest.Medium(t)
 	curve := grid.Curve{{MW: -10, Price: -3}, {MW: 10, Price: 1}, {MW: 10, Price: 2}, {MW: 20, Price: 4}}
 	for _, c := range []struct {
 		offer    grid.LinkOutline
