@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/power/model"
@@ -126,7 +127,9 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); *update {
 		writeVectors()
 	}
-	os.Exit(m.Run())
+	pairings = must(os.MkdirTemp("", "pairings"))
+	defer os.RemoveAll(pairings)
+	m.Run()
 }
 
 func TestTheVectorsStillVerify(t *testing.T) {
@@ -201,6 +204,7 @@ func flip(data []byte, marker string) []byte {
 }
 
 func TestThePythonExampleAgrees(t *testing.T) {
+	longtest.Medium(t)
 	need(t, "python3")
 	run := func(poolFile []byte, fingerprint pool.Hash, dispatch []byte, url string) (string, error) {
 		dir := t.TempDir()
@@ -209,7 +213,7 @@ func TestThePythonExampleAgrees(t *testing.T) {
 			url = filepath.Join(dir, "dispatch.json")
 			write(url, dispatch)
 		}
-		out, err := exec.Command("python3", "-B", "../examples/python/verify.py", filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
+		out, err := verifyPy(t, filepath.Join(dir, "pool.json"), fingerprint.String(), url).CombinedOutput()
 		return string(out), err
 	}
 	poolFile, second := vector("pool"), vector("dispatch-2")
