@@ -173,7 +173,8 @@ func (was meanings) changeOf(s subject, is meanings) *ruling {
 	}
 	before, after := was.likes(s.noun, old), is.likes(s.noun, old)
 	for _, id := range after {
-		if !slices.Contains(before, id) {
+		movedUp := is[s.noun][id].figures == old.figures && slices.Contains(before, id) && was[s.noun][id].figures != old.figures
+		if movedUp || !slices.Contains(before, id) {
 			r.or = append(r.or, topic{IDs: [2]int{id}})
 		}
 	}
@@ -183,9 +184,7 @@ func (was meanings) changeOf(s subject, is meanings) *ruling {
 	if now == nil {
 		return nil
 	}
-	hasItsFigures := func(id int) bool { return is[s.noun][id].figures == old.figures }
-	twinsChanged := len(after) < len(before) || !hasItsFigures(s.id) && slices.ContainsFunc(after, hasItsFigures)
-	if twinsChanged || !old.isKeptBy(now, s.noun) {
+	if len(after) < len(before) || !old.isKeptBy(now, s.noun) {
 		return r
 	}
 	if now.Name != "" && slices.ContainsFunc(was.likes(s.noun, now), func(id int) bool { return id != s.id }) {
