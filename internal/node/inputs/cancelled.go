@@ -113,6 +113,8 @@ func (s *Store) noteCalledOff(next *contents, f Files) {
 		switch held := s.sources[l.name]; {
 		case !offered || l.name == "telemetry":
 			continue
+		case !s.sources[l.name].Written.IsZero(): // it is known to be no backup
+			continue
 		case source.Digest != held.Digest:
 			source.CalledOff = s.calledOff(i, next.filed)
 		case !slices.Contains(f.Rewritten, l.name):

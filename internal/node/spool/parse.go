@@ -17,7 +17,9 @@ func Parse(contents map[string][]byte, networks schedule.Networks, timetable poo
 	files := inputs.Files{Sources: map[string]inputs.Source{}}
 	files.Rows, files.Bare, files.Err = schedule.ParseRows(contents, networks, timetable.IntervalFrom)
 	for name, text := range contents {
-		files.Sources[listOf(name)] = inputs.Source{Digest: sha256.Sum256(text), Ended: schedule.FormatOf(name).Ended(text)}
+		source := inputs.Source{Digest: sha256.Sum256(text), Ended: schedule.FormatOf(name).Ended(text)}
+		source.Written, _ = writtenAt(name, text) // a file with a bad time is not offered
+		files.Sources[listOf(name)] = source
 	}
 	return files
 }
