@@ -23,6 +23,7 @@ func poolCommand() *cobra.Command {
 		Long: `To try a whole pool on one machine:   init, then 'tieline up'
 To found one without sharing secrets: each party enrols, anyone assembles, each confirms
 To change it:                         enrol or rotate, propose, each operator consents, amend
+To load a region's next model:        recut, propose --region, each operator consents, amend
 
 docs/deployment.md goes through every step.`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -34,7 +35,7 @@ docs/deployment.md goes through every step.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(poolInitCommand(), poolCutCommand(), poolEnrolCommand(), poolAssembleCommand(), poolConfirmCommand(),
-		poolShowCommand(), poolRotateCommand(), poolProposeCommand(), poolConsentCommand(), poolAmendCommand(),
+		poolShowCommand(), poolRecutCommand(), poolRotateCommand(), poolProposeCommand(), poolConsentCommand(), poolAmendCommand(),
 		poolSummariseCommand())
 	return cmd
 }

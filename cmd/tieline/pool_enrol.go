@@ -67,8 +67,9 @@ func poolRotateCommand() *cobra.Command {
 		Short: "Make new keys and a new enrolment for a member",
 		Long: `Add new keys to a member's folder and rewrite DIR/enrolment.json, for an amendment
 to put in place of the old one. This is how to rotate a key, to ask for readmission
-after being barred, to move a replica, and to announce a change in a region's equipment.
-For that, give the new file with --region. A copy is kept in DIR/regions.
+after being barred, to move a replica, and to announce a region's next network model.
+For that, give --region the file from 'tieline pool recut'. A copy is kept in DIR/regions.
+Any other file is taken only if it keeps its numbers and raises no question.
 
 The party goes on with its old keys and equipment until the amendment is in force, and
 then turns to the new ones by itself. A new address takes a restart.`,
@@ -85,7 +86,7 @@ then turns to the new ones by itself. A new address takes a restart.`,
 	}
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.RegionFile, "region", "", "enrol the region in this `file`, which replaces DIR/region.json once the amendment is in force")
-	cmd.Flags().BoolVar(&o.Force, "force", false, "let --region replace a file with the same equipment that still awaits its amendment")
+	cmd.Flags().BoolVar(&o.Force, "force", false, "let --region replace a file with the same equipment that is enrolled and not yet in force")
 	// --keep-keys lets a change of equipment wait for its first interval, which a change of keys may not. It is off
 	// because new keys cost nothing otherwise. There is no gain to measure. See journal/decisions/scheduled-amendments.md.
 	cmd.Flags().BoolVar(&o.KeepKeys, "keep-keys", false, "make no new keys, for an amendment with a --first-interval")

@@ -1,6 +1,7 @@
 package modeltest
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -71,30 +72,18 @@ func (p *Pool) Recut(from uint64) error {
 	if err := p.learnNumbers(files, from); err != nil {
 		return err
 	}
+	for i, r := range files {
+		p.Interfaces, _ = register.Redraw(p.Interfaces, p.Files[i], r)
+	}
 	p.Files = files
 	p.noteRoster()
 	truth := p.Regions()
-	p.Interfaces = mapOf(truth)
 	for i, r := range files {
-		if err := p.compare(r, truth[i]); err != nil {
+		if err := cmp.Or(p.compare(r, truth[i]), p.compareMap(truth[i])); err != nil {
 			return fmt.Errorf("region %d: %w", r.ID, err)
 		}
 	}
 	return nil
-}
-
-func mapOf(regions []*grid.Region) (all []grid.Interface) {
-	for _, r := range regions {
-		for _, f := range r.Interfaces {
-			at := slices.IndexFunc(all, func(g grid.Interface) bool { return g.ID == f.ID })
-			if at < 0 {
-				at, all = len(all), append(all, grid.Interface{ID: f.ID})
-			}
-			all[at].Branches = slices.Compact(slices.Sorted(slices.Values(append(all[at].Branches, f.Branches...))))
-		}
-	}
-	slices.SortFunc(all, func(a, b grid.Interface) int { return a.ID - b.ID })
-	return all
 }
 
 // Options are what a region's operator knows of the pool. Everything that the region has is relied on.
@@ -116,13 +105,12 @@ func (p *Pool) Options(old *grid.Region, from uint64) register.Options {
 // enrolmentOf lists what a region makes public.
 func enrolmentOf(r *grid.Region) (all []register.Foreign) {
 	names := r.PublicNames()
-	for _, k := range grid.Kinds {
-		for _, listed := range r.Places(k) {
-			if k == grid.BranchKind && r.Has(grid.BusKind, listed.At[0]) && r.Has(grid.BusKind, listed.At[1]) {
-				listed.At = [2]int{}
-			}
-			all = append(all, register.Foreign{Kind: k, ID: listed.ID, Region: r.ID, Name: names.Of(k).Of(listed.ID), At: listed.At})
+	for _, f := range register.ForeignIn(r) {
+		if f.Kind == grid.BranchKind && r.Has(grid.BusKind, f.At[0]) && r.Has(grid.BusKind, f.At[1]) {
+			f.At = [2]int{}
 		}
+		f.Name = names.Of(f.Kind).Of(f.ID)
+		all = append(all, f)
 	}
 	return all
 }
@@ -228,6 +216,19 @@ func (p *Pool) compare(r, truth *grid.Region) error {
 		}
 	}
 	return p.compareNames(r)
+}
+
+// compareMap sees that the pool's map, as the operators have amended it, counts a region's branches truly.
+func (p *Pool) compareMap(truth *grid.Region) error {
+	for _, f := range truth.Interfaces {
+		isTrue := func(g grid.Interface) bool {
+			return g.ID == f.ID && register.SameSum(g.Within(truth.HasBranch), f.Interface)
+		}
+		if !slices.ContainsFunc(p.Interfaces, isTrue) {
+			return fmt.Errorf("the pool's map is %v, and lacks %v", p.Interfaces, f.Interface)
+		}
+	}
+	return nil
 }
 
 // compareNames sees that each name in the newest export finds its own piece. So does each mRID.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -121,21 +122,23 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	note(old.Name != m.Name, "is renamed %q", m.Name)
 	note(old.Address != m.Address, "moves from %q to %q", old.Address, m.Address)
 	note(old.API != m.API, "serves its API at %q instead of %q", m.API, old.API)
+	note(old.Register != m.Register, "loads another model of its network")
 	note(!old.Names.Equal(&m.Names), "changes the names of some of its equipment")
 	note(old.OutsideModel != m.OutsideModel, "has another model of the networks outside the pool, and is "+
 		"undispatched until it has bid with that")
 	note(describePledge(old) != describePledge(m), "%s", describePledge(m))
 	note(!old.Gateways.Equal(&m.Gateways), "enrols other loads or equivalent branches for its gateways, which count while it is undispatched")
 	was, is := equipmentOf(&old.Territory), equipmentOf(&m.Territory)
+	kinds := [4]grid.Kind{grid.BusKind, grid.GenKind, grid.BranchKind, grid.BranchKind}
 	for i, kind := range []string{"buses", "generators", "lines", "ties"} {
 		gained, lost := without(is[i], was[i]), without(was[i], is[i])
-		note(len(gained) > 0, "gains %s %s", kind, ListSome(gained))
-		note(len(lost) > 0, "gives up %s %s", kind, ListSome(lost))
+		note(len(gained) > 0, "gains %s %s", kind, listNamed(gained, *m.Names.Of(kinds[i])))
+		note(len(lost) > 0, "gives up %s %s", kind, listNamed(lost, *old.Names.Of(kinds[i])))
 	}
 	for i, gen := range m.Territory.Gens {
 		if k, kept := slices.BinarySearch(old.Territory.Gens, gen); kept {
-			note(old.Territory.GenBuses[k] != m.Territory.GenBuses[i], "moves generator %d to bus %d", gen,
-				m.Territory.GenBuses[i])
+			note(old.Territory.GenBuses[k] != m.Territory.GenBuses[i], "moves generator %s to bus %s",
+				listNamed([]int{gen}, m.Names.Gens), listNamed(m.Territory.GenBuses[i:i+1], m.Names.Buses))
 		}
 	}
 	note(m.Territory.Capacitors && !old.Territory.Capacitors, "now has a series capacitor")

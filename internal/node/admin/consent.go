@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"time"
 
 	"tieline.dev/tieline/internal/node/folder"
@@ -57,6 +60,19 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 	return consent, adviseOnOverlap(p, err)
 }
 
+// Confirm shows an amendment to the person who is about to consent to it, and fails unless they say yes.
+func Confirm(p *pool.Pool, a *pool.Amendment, next *pool.Roster, in io.Reader, out io.Writer) error {
+	var shown Report
+	shown.Amendment(p, a, next)
+	fmt.Fprintf(out, "%s\nA consent cannot be taken back. Type yes to give it: ", shown.String())
+	answer, _ := bufio.NewReader(in).ReadString('\n') // no answer is no
+	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+		fmt.Fprintln(out)
+		return errors.New("nothing was signed: answer yes, or add --digest with the digest of the amendment that you have read")
+	}
+	return nil
+}
+
 // checkSlips fails if an amendment does harm that its author is unlikely to mean, unless the checks allow that.
 func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) error {
 	next, err := p.Preview(a)
@@ -69,7 +85,7 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err := cmp.Or(checkMarket(p.Newest(), next), checkReserveNumbers(p, next), checkHasStandIns(p.Newest(), next)); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkTurnedTies(p.Newest(), next), c.checkCompensation(p.Newest(), next)); err != nil {
+	if err := cmp.Or(checkDirections(p.Newest(), next), c.checkCompensation(p.Newest(), next)); err != nil {
 		return err
 	}
 	if err := checkStaysHeld(p.Newest(), next); err != nil && !c.AllowRefusals {

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/upgrade"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/register"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
@@ -26,6 +27,27 @@ type Proposal struct {
 	Checks
 
 	standIns []*folder.StandIn // of the Enrolments, once those have been read
+}
+
+// EnrolOwn enrols the next file of the agent whose folder this is, and adds that to the proposal.
+// Any --interface is laid over what the file asks of the pool's map.
+func (o *Proposal) EnrolOwn(dir, regionFile string, force bool) error {
+	party, p, err := OpenMember(dir)
+	if err != nil {
+		return err
+	}
+	last := party.RegionFor(p.Newest().Member(party.Config.Party))
+	e, err := Rotate(dir, RotateOptions{RegionFile: regionFile, KeepKeys: true, Force: force})
+	if err != nil {
+		return err
+	}
+	next, given := party.RegionFor(e.Member), o.Settings
+	o.Enrolments = append(o.Enrolments, party.Path(folder.EnrolmentFile))
+	o.Settings = func(s pool.Settings, names *grid.Directory) (pool.Settings, error) {
+		s.Market.Interfaces, _ = register.Redraw(s.Market.Interfaces, last, next)
+		return given(s, names)
+	}
+	return nil
 }
 
 // Draft makes the amendment, and says what it would do.

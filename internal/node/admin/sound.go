@@ -92,28 +92,23 @@ func checkReserveNumbers(p *pool.Pool, next *pool.Roster) error {
 	return inputs.CheckReserveNumbers(earlier, next.Settings.Market.ReserveRules)
 }
 
-// checkTurnedTies refuses to turn a tie round under an interface that keeps its sign for it, and so would be reversed.
-func checkTurnedTies(now, next *pool.Roster) error {
-	ties, turned := map[int]pool.Tie{}, map[int]bool{}
+// checkDirections refuses to turn a tie or a link round. Its interfaces, limits and set points would all change their signs.
+func checkDirections(now, next *pool.Roster) error {
+	ends := map[number][2]int{}
 	for _, m := range now.Agents {
-		for _, tie := range m.Territory.Ties {
-			ties[tie.Branch] = tie
+		for _, f := range equipmentIn(m) {
+			ends[number{f.Kind, f.ID}] = f.At
 		}
 	}
 	for _, m := range next.Agents {
-		for _, tie := range m.Territory.Ties {
-			if was, had := ties[tie.Branch]; had && (was.From == tie.To || was.To == tie.From) {
-				turned[tie.Branch] = true
+		for _, f := range equipmentIn(m) {
+			was := ends[number{f.Kind, f.ID}]
+			if was[1] == 0 || f.At[1] == 0 || grid.IsEquivalent(f.ID) { // a line's ends are not public
+				continue
 			}
-		}
-	}
-	for _, was := range now.Settings.Market.Interfaces {
-		for _, is := range next.Settings.Market.Interfaces {
-			for _, signed := range is.Branches {
-				if branch := max(signed, -signed); is.ID == was.ID && turned[branch] && slices.Contains(was.Branches, signed) {
-					return fmt.Errorf("tie %d would be turned round, and interface %d would then count its flow the wrong way: "+
-						"give that --interface again in this amendment, with %d in place of %d", branch, is.ID, -signed, signed)
-				}
+			if was[0] == f.At[1] || was[1] == f.At[0] {
+				return fmt.Errorf("%s would turn %s %d round, which has run from bus %d to %d: "+
+					"it must enrol a file from 'tieline pool recut', which keeps each direction", m.Party, f.Kind, f.ID, was[0], was[1])
 			}
 		}
 	}

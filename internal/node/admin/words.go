@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -16,9 +17,19 @@ func Plural(n int, one, many string) string {
 }
 
 // ListSome lists numbers, but only the first few of a long list.
-func ListSome(ids []int) string {
+func ListSome(ids []int) string { return listNamed(ids, nil) }
+
+// listNamed is ListSome with each number's name, if it has one.
+func listNamed(ids []int, names grid.NameList) string {
 	const most = 20
-	text := strings.ReplaceAll(strings.Trim(fmt.Sprint(ids[:min(len(ids), most)]), "[]"), " ", ", ")
+	var items []string
+	for _, id := range ids[:min(len(ids), most)] {
+		items = append(items, fmt.Sprint(id))
+		if name := names.Of(id); name != "" {
+			items[len(items)-1] += fmt.Sprintf(" %q", name)
+		}
+	}
+	text := strings.Join(items, ", ")
 	if len(ids) > most {
 		text += fmt.Sprintf(" and %d more", len(ids)-most)
 	}

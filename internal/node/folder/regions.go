@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -80,11 +79,11 @@ func (p *Party) regionNumbers() (numbers []int, err error) {
 	return numbers, err
 }
 
-// EnrolledRegion is the version that the agent will bid under the newest roster. That is region.json, unless an amendment
+// RegionFor is the version that the agent bids under one of its enrolments. That is region.json, unless an amendment
 // has outdated it, and the agent has yet to put the next in its place. It is nil for a replica.
-func (p *Party) EnrolledRegion(in *pool.Pool) *grid.Region {
-	own, listed := RegionVersion{Region: p.Region}, in.Newest().Member(p.Config.Party)
-	if p.Region == nil || listed == nil || own.Fits(listed) || !slices.ContainsFunc(in.Enrolments(p.Config.Party), own.Fits) {
+func (p *Party) RegionFor(listed *pool.Member) *grid.Region {
+	own := RegionVersion{Region: p.Region}
+	if p.Region == nil || listed == nil || own.Fits(listed) {
 		return p.Region
 	}
 	versions, _ := p.RegionVersions() // the agent too passes over any that cannot be read
@@ -94,73 +93,16 @@ func (p *Party) EnrolledRegion(in *pool.Pool) *grid.Region {
 	return p.Region
 }
 
-// UseNextRegion is UseRegion for a file that is to be enrolled. An agent turns to that only once its own
-// no longer fits the roster, so it would never bid one that has other figures for the same equipment.
-// And it takes the newest file that fits, so this one would displace any that an earlier amendment enrols.
-func (p *Party) UseNextRegion(path string, in *pool.Pool) error {
-	own := RegionVersion{Region: p.Region}
-	if err := p.UseRegion(path); err != nil {
-		return err
-	}
-	var next pool.Member
-	next.Describe(p.Region)
-	if own.Fits(&next) && !sameFigures(*own.Region, *p.Region) {
-		return fmt.Errorf("%s has the same equipment as the agent's own file, so no amendment would bring its figures into force: "+
-			"put it in place of %s when they are to hold, and restart the agent", path, p.Path(RegionFile))
-	}
-	if given := (RegionVersion{Region: p.Region}); !given.comesAfter(&own, p.Config.Party, in) {
-		return nil
-	}
-	versions, _ := p.RegionVersions() // the agent too passes over any that cannot be read
-	at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(&next) })
-	if at >= 0 && !sameFigures(*versions[at].Region, *p.Region) {
-		return fmt.Errorf("an amendment already enrols the equipment of %s, so its figures would hold from that amendment on: "+
-			"if they should, put it in %s under the next number, and restart the agent; if not, put it in place of %s when they are to hold",
-			path, p.Path(RegionsDir), p.Path(RegionFile))
-	}
-	return nil
+// RegionDigest is the Digest of region.json as it now is.
+func (p *Party) RegionDigest() (pool.Hash, error) {
+	text, err := os.ReadFile(p.Path(RegionFile))
+	return (&RegionVersion{Text: text}).Digest(), err
 }
 
-// sameFigures leaves out the names, which the pool takes from the enrolment.
-func sameFigures(a, b grid.Region) bool {
-	a.Names = b.Names
-	return reflect.DeepEqual(a, b)
-}
+// AddRegion puts a region in RegionsDir as the newest version, unless it is that already.
+func (p *Party) AddRegion(r *grid.Region) error { return p.AddRegionText(versionOf(r).Text) }
 
-// CheckNoRival is for a party whose next region is in use. An enrolment names equipment and no file,
-// so a second file would be bid under the first one's enrolment, which may have been passed on.
-func (p *Party) CheckNoRival(in *pool.Pool) error {
-	pending := p.LastEnrolled()
-	if pending == nil {
-		return nil
-	}
-	given, listed := RegionVersion{Region: p.Region}, in.Newest().Member(p.Config.Party)
-	if !given.Fits(pending) || listed != nil && given.Fits(listed) {
-		return nil
-	}
-	versions, _ := p.RegionVersions()
-	at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(pending) })
-	if at >= 0 && !reflect.DeepEqual(versions[at].Region, p.Region) {
-		return fmt.Errorf("%s already enrols that equipment, from a file with other figures: "+
-			"give --force if this one is to be bid in its place", p.Path(EnrolmentFile))
-	}
-	return nil
-}
-
-// comesAfter reports whether a roster has the version's equipment for a party, since the last that had another's.
-func (v *RegionVersion) comesAfter(earlier *RegionVersion, party pool.Party, in *pool.Pool) bool {
-	for _, m := range slices.Backward(in.Enrolments(party)) {
-		if earlier.Fits(m) {
-			return false
-		}
-		if v.Fits(m) {
-			return true
-		}
-	}
-	return false
-}
-
-// AddRegionVersion copies a file into RegionsDir as the newest version, unless it is that already.
+// AddRegionVersion is AddRegion for a file, which it copies.
 func (p *Party) AddRegionVersion(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

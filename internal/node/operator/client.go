@@ -100,6 +100,11 @@ func (c *Client) Dispatch(ctx context.Context) (*Dispatch, error) {
 	return get[Dispatch](ctx, c, fmt.Sprintf("/v1/regions/%d/dispatch", c.Region))
 }
 
+// Detail asks for that with all that a control room wants beside it.
+func (c *Client) Detail(ctx context.Context) (*Detail, error) {
+	return get[Detail](ctx, c, fmt.Sprintf("/v1/regions/%d/detail", c.Region))
+}
+
 func get[T any](ctx context.Context, c *Client, path string) (*T, error) {
 	body, err := c.do(ctx, http.MethodGet, path, nil)
 	if err != nil {

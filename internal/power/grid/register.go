@@ -88,6 +88,8 @@ type Entry struct {
 type Retired struct {
 	At      []int  `json:"at,omitempty"` // a generator's bus, or the From and To of a branch or a link
 	Figures string `json:"figures,omitempty"`
+	// Key is its name under the register's numbers of buses, which a case's may since have parted from.
+	Key string `json:"key,omitempty"`
 }
 
 func (e Entry) number() int { return e.ID }

@@ -68,7 +68,7 @@ func (m *matching) listChanges(t *table) {
 		default:
 			m.note(IsNew, k, row.id, "%s", describePlace(at))
 		}
-		if was := row.match; !m.numbered && row.id != row.inCase && (was == nil || was.inCase != row.inCase) {
+		if was := row.match; !m.Numbered && row.id != row.inCase && (was == nil || was.inCase != row.inCase) {
 			m.note(IsRenumbered, k, row.id, "the case has it as %d", row.inCase)
 		}
 		if from := m.splitFrom(row.id); k == grid.BusKind && m.tookFrom(row.id, from) {

@@ -36,11 +36,13 @@ func (m *matching) readNames(t *table) {
 		return inCase
 	}
 	thisCase := buses.idOf
-	if m.numbered { // its names are still those of the last case
+	if m.Numbered { // its names are still those of the last case
 		thisCase = lastCase
 	}
 	for _, p := range t.known {
-		p.readName(t.kind, lastCase)
+		if p.key == "" {
+			p.readName(t.kind, lastCase)
+		}
 	}
 	for _, row := range t.rows {
 		row.readName(t.kind, thisCase)
@@ -49,12 +51,12 @@ func (m *matching) readNames(t *table) {
 
 // pairByNumber is for a file whose numbers are known to be kept.
 func (m *matching) pairByNumber(t *table) {
-	if !m.numbered && !m.SameRows {
+	if !m.Numbered && !m.SameRows {
 		return
 	}
 	for _, p := range only(t.known, isOpen) {
 		row := t.byCase[p.inCase]
-		if m.numbered {
+		if m.Numbered {
 			row = t.byCase[p.id]
 		} else if p.retired && !p.far { // its row was in an older case than the last
 			continue
@@ -216,6 +218,8 @@ func (m *matching) askOfMoves(t *table) {
 		case len(candidates) > 0:
 			m.askWhich(t, row, "Something like it, or near it, has gone.", append(candidates, back...)...)
 		case len(back) == 0:
+		case m.isShared(row): // the other end may not remember it
+			m.askWhich(t, row, "It is like something that was retired. The region at its other end must give the same answer.", back...)
 		case back[0].place() != row.place() || len(back) > 1 && row.key != "":
 			m.askWhich(t, row, "It has the name of something that was retired.", back...)
 		default:

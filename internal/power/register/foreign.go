@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -15,6 +16,16 @@ type Foreign struct {
 	At     [2]int // zero for a line, whose ends are not public
 }
 
+// ForeignIn lists all that another region's file has, for an operator who is shown that.
+func ForeignIn(r *grid.Region) (all []Foreign) {
+	for _, k := range grid.Kinds {
+		for _, listed := range r.Places(k) {
+			all = append(all, Foreign{k, listed.ID, r.ID, r.Names.Of(k).Of(listed.ID), listed.At})
+		}
+	}
+	return all
+}
+
 // foreign has the pieces of one kind that other regions have enrolled, by number.
 func (m *matching) foreign(t *table) map[int]*piece {
 	all := map[int]*piece{}
@@ -22,9 +33,11 @@ func (m *matching) foreign(t *table) map[int]*piece {
 		if f.Kind != t.kind || isEquivalent(f.Kind, f.ID) {
 			continue
 		}
-		if all[f.ID] == nil || f.Name != "" { // only one end names a tie
-			all[f.ID] = &piece{id: f.ID, inCase: f.ID, at: f.At, name: f.Name, owner: f.Region}
+		if all[f.ID] == nil {
+			all[f.ID] = &piece{id: f.ID, inCase: f.ID, owner: f.Region}
 		}
+		p := all[f.ID]
+		p.at, p.name = cmp.Or(p.at, f.At), cmp.Or(p.name, f.Name) // only one end names a tie
 	}
 	return all
 }

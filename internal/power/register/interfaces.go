@@ -21,7 +21,7 @@ func (m *matching) rewriteInterfaces() {
 			continue
 		}
 		// A RAW file has no interfaces, so its operator has put these limits in the region's file by hand.
-		if !caseHasAny && !m.numbered || m.askOfDropped(was) == Pool {
+		if !caseHasAny && !m.Numbered || m.askOfDropped(was) == Pool {
 			was.Interface = was.Within(r.HasBranch)
 			r.Interfaces = append(r.Interfaces, was)
 		}
@@ -68,6 +68,32 @@ func (m *matching) mapped(id int) (part grid.Interface, found bool) {
 	return m.Interfaces[at].Within(m.Region.HasBranch), true
 }
 
+// Redraw returns a pool's map as it must be once a region has gone from one file to the next, and lists what that changes.
+// The map keeps the other regions' parts, and whatever the pool has chosen for a part that is alike in both files.
+func Redraw(all []grid.Interface, old, next *grid.Region) (amended, changed []grid.Interface) {
+	amended = slices.Clone(all)
+	for _, f := range next.Interfaces {
+		at, isMapped := slices.BinarySearchFunc(amended, f.ID, func(g grid.Interface, id int) int { return g.ID - id })
+		was, had := interfaceIn(old, f.ID)
+		switch {
+		case len(f.Branches) == 0:
+			continue
+		case !isMapped && !f.MinMW.Finite() && !f.MaxMW.Finite():
+			continue
+		case !isMapped:
+			amended = slices.Insert(amended, at, grid.Interface{ID: f.ID})
+		case had && SameSum(was.Within(next.HasBranch), f.Interface):
+			continue
+		case SameSum(amended[at].Within(next.HasBranch), f.Interface):
+			continue
+		}
+		others := amended[at].Within(func(branch int) bool { return !next.HasBranch(branch) })
+		amended[at].Branches = append(others.Branches, f.Branches...)
+		changed = append(changed, amended[at])
+	}
+	return amended, changed
+}
+
 // SameSum reports whether two interfaces count the same flows, in whatever order.
 func SameSum(a, b grid.Interface) bool {
 	return slices.Equal(slices.Sorted(slices.Values(a.Branches)), slices.Sorted(slices.Values(b.Branches)))
@@ -84,17 +110,13 @@ func (m *matching) askOfRedrawn(f grid.LimitedInterface) grid.LimitedInterface {
 	switch {
 	case isMapped && SameSum(mapped, f.Interface):
 		f.Interface = mapped
-	case f.IsAngleLimit():
-		m.Redrawn = append(m.Redrawn, f.Interface)
-	case !isMapped:
+	case !isMapped || f.IsAngleLimit():
 	case Pool == m.ask(Question{Topic: Redrawing, Number: f.ID, Subject: fmt.Sprint("interface ", f.ID),
 		Text: fmt.Sprintf("Which of the region's branches is interface %d to have?", f.ID),
 		Choices: []Choice{
 			{Case, fmt.Sprint(f.Branches, ", as in the case, so the amendment must redraw it")},
 			{Pool, fmt.Sprint(mapped.Branches, ", as on the pool's map")}}}):
 		f.Interface = mapped
-	default:
-		m.Redrawn = append(m.Redrawn, f.Interface)
 	}
 	return f
 }

@@ -3,7 +3,9 @@ package register
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -140,4 +142,15 @@ func (m *matching) yield(k grid.Kind, id int, form string, yields bool) {
 	if yields {
 		e.Yields = append(e.Yields, form)
 	}
+}
+
+// FirstMentioned returns the first of some Passed names that is a value in a table of inputs.
+func FirstMentioned(table []byte, names []string) (string, bool) {
+	for _, name := range names {
+		spaced := strings.ReplaceAll(regexp.QuoteMeta(name), " ", `\s+`)
+		if regexp.MustCompile(`(?im)(^|[,;|"\t])\s*` + spaced + `\s*($|[,;|"\t])`).Match(table) {
+			return name, true
+		}
+	}
+	return "", false
 }

@@ -25,7 +25,7 @@ import (
 type Options struct {
 	// Earlier are the region's other files, whether they were ever in force or not. No number of theirs is given again.
 	Earlier []*grid.Region
-	// Foreign is the equipment that other regions have enrolled.
+	// Foreign is the equipment that other regions have enrolled. Of two entries for one piece, the first counts.
 	Foreign []Foreign
 	// Taken reports whether any roster has had a number.
 	Taken func(k grid.Kind, id int) bool
@@ -45,6 +45,8 @@ type Options struct {
 	From uint64
 	// SameRows is the operator's word that whatever was in the last case has the same number in this one.
 	SameRows bool
+	// Numbered says that the next file is no case, but one of the region's own, edited or not. Its numbers are permanent.
+	Numbered bool
 	Answers  Answers
 }
 
@@ -54,8 +56,6 @@ type Result struct {
 	Changes []Change
 	// Questions are open. Their answers can raise more, since a branch is found by its buses.
 	Questions []Question
-	// Redrawn are the region's new parts of interfaces that the pool's map must be amended for.
-	Redrawn []grid.Interface
 	// Passed are the names that find other equipment in the next file than in the last, on the operator's word.
 	Passed []string
 }
@@ -64,12 +64,10 @@ type Result struct {
 type matching struct {
 	Options
 	old, next *grid.Region
-	// numbered says that next is a region's file with a register, whose numbers are permanent ones and no case's.
-	numbered bool
-	files    []*grid.Region // old, and then the Earlier ones, newest first
-	tables   [len(grid.Kinds)]table
-	used     map[string]bool // the subjects of those answers that were wanted
-	err      error           // about the first answer that cannot be right
+	files     []*grid.Region // old, and then the Earlier ones, newest first
+	tables    [len(grid.Kinds)]table
+	used      map[string]bool // the subjects of those answers that were wanted
+	err       error           // about the first answer that cannot be right
 
 	// These go by the permanent numbers of buses.
 	busOwners map[int]int  // the other region that has enrolled one
@@ -88,7 +86,7 @@ func Match(old, next *grid.Region, o Options) (Result, error) {
 			*f = never
 		}
 	}
-	m := &matching{Options: o, old: old, next: next, numbered: next.Register.Edition != "", used: map[string]bool{}}
+	m := &matching{Options: o, old: old, next: next, used: map[string]bool{}}
 	m.files = append([]*grid.Region{old}, newestFirst(o.Earlier)...)
 	m.busOwners, m.far, m.parents = map[int]int{}, map[int]bool{}, map[int]int{}
 	if old.ID != next.ID {

@@ -22,6 +22,7 @@ const (
 
 // number gives every row its permanent number.
 func (m *matching) number(t *table) {
+	m.putNewTwinsLast(t)
 	given := map[int]bool{}
 	for _, row := range t.rows {
 		if row.match != nil {
@@ -50,6 +51,21 @@ func (m *matching) number(t *table) {
 	for _, row := range t.rows {
 		if !m.old.Has(t.kind, row.id) {
 			row.theirs = t.foreign[row.id]
+		}
+	}
+}
+
+// putNewTwinsLast is for ties that nothing tells apart. Which row is the new one is then anyone's choice,
+// but it decides that one's number and direction, and only one end may have been asked.
+func (m *matching) putNewTwinsLast(t *table) {
+	alike := only(t.rows, func(row *piece) bool { return m.isShared(row) && row.key == "" && row.mrid == "" && row.id == 0 })
+	for _, twins := range group(alike, func(row *piece) string { return fmt.Sprint(row.place(), row.figures) }) {
+		var known []*piece
+		for _, row := range only(twins, func(row *piece) bool { return row.match != nil }) {
+			known, row.match = append(known, row.match), nil
+		}
+		for i, p := range known {
+			pair(p, twins[i])
 		}
 	}
 }

@@ -124,7 +124,7 @@ func knownIn(file *grid.Region, k grid.Kind, but map[int]*piece) (all []*piece) 
 		if but[e.ID] == nil && e.Retired != nil {
 			p := &piece{id: e.ID, inCase: cmp.Or(e.InCase, e.ID), name: file.NameOf(k, e.ID), mrid: e.MRID, retired: true}
 			copy(p.at[:], e.Retired.At)
-			p.figures = e.Retired.Figures
+			p.figures, p.key = e.Retired.Figures, e.Retired.Key
 			all = append(all, p)
 		}
 	}

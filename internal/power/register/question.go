@@ -37,6 +37,9 @@ const (
 	Passes, Stays = "passes", "stays"
 )
 
+// FeedsSubject is that of the question whose answer is a grid.FeedsUse.
+const FeedsSubject = "feeds use"
+
 // A Question is something that the files do not say.
 type Question struct {
 	Subject string   `json:"subject"` // under which Answers has its answer
@@ -224,11 +227,11 @@ func (m *matching) askOfRetired(t *table) {
 // equipment, and nothing could tell.
 func (m *matching) askOfFeeds() {
 	m.Region.Register.FeedsUse = m.old.Register.FeedsUse
-	if m.numbered {
+	if m.Numbered {
 		return
 	}
 	renumbered := func(row *piece) bool { return row.id != row.inCase && !row.keyed && !row.far }
-	q := Question{Topic: Feeds, Subject: "feeds use", Choices: []Choice{
+	q := Question{Topic: Feeds, Subject: FeedsSubject, Choices: []Choice{
 		{string(grid.FeedsUseNumbers), "they keep to the register's numbers, whatever rows a case has"},
 		{string(grid.FeedsUseKeys), "they give names, and bare numbers of generators and branches are to be refused"}}}
 	for _, t := range m.tables[1:] {

@@ -70,7 +70,10 @@ func (m *matching) record(t *table) {
 			continue
 		}
 		e := m.entryOf(t.kind, p.id)
-		e.Retired = &grid.Retired{At: slices.DeleteFunc(slices.Clone(p.at[:]), func(bus int) bool { return bus == 0 }), Figures: p.figures}
+		if e.Retired == nil {
+			e.Retired = &grid.Retired{Figures: p.figures, Key: p.key}
+			e.Retired.At = slices.DeleteFunc(slices.Clone(p.at[:]), func(bus int) bool { return bus == 0 })
+		}
 		add(e)
 	}
 	slices.SortFunc(entries, func(a, b grid.Entry) int { return a.ID - b.ID })
@@ -83,7 +86,7 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 	if row.mrid != "" {
 		e.MRID = row.mrid
 	}
-	if !m.numbered {
+	if !m.Numbered {
 		e.InCase = row.renumberedFrom()
 	}
 	if m.old.Has(k, row.id) {
@@ -91,7 +94,9 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 	}
 	isLoadOrUnit := k == grid.BusKind || k == grid.GenKind
 	e.Transferred = m.comesFrom(row) != 0
-	e.Added = isLoadOrUnit && !e.Transferred && (row.match == nil || e.Added || m.IsAway(k, row.id))
+	isFirstFile := len(m.old.Buses) == 0
+	isNew := row.match == nil || e.Added || m.IsAway(k, row.id) // and not one whose retirement is only called off
+	e.Added = isLoadOrUnit && isNew && !isFirstFile && !e.Transferred
 	if e.Transferred || m.IsAway(k, row.id) {
 		e.InputsFrom = m.From
 	}
@@ -115,7 +120,7 @@ func (p *piece) renumberedFrom() int {
 
 func (m *matching) recordFar(row *piece) {
 	e := grid.Entry{ID: row.id, InCase: row.renumberedFrom()}
-	if m.numbered && row.match != nil {
+	if m.Numbered && row.match != nil {
 		e.InCase = row.match.renumberedFrom()
 	}
 	if e.InCase != 0 {

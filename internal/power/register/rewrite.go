@@ -29,6 +29,10 @@ func (m *matching) rewrite() {
 	for i, o := range r.Outside {
 		r.Outside[i].Gateways = m.restateShares(o.Gateways)
 	}
+	r.Leakages = slices.Clone(r.Leakages)
+	for i, l := range r.Leakages {
+		r.Leakages[i].Branch, r.Leakages[i].Bus = m.tables[grid.BranchKind].idOf(l.Branch), bus(l.Bus)
+	}
 	for i, o := range r.Reserves {
 		r.Reserves[i].Gen = gen(o.Gen)
 	}
