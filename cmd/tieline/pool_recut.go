@@ -69,8 +69,7 @@ amendment, with 'tieline pool rotate DIR --region FILE --keep-keys'.`,
 				return err
 			}
 			report.Recut(p, facts)
-			report.Say("%s holds the new file. Keep it private, and enrol it with:\n"+
-				"  tieline pool propose %s --region %[1]s --first-interval %[3]d --reason TEXT --out FILE", out.path, args[0], facts.From)
+			report.NextStep(args[0], out.path, facts)
 			return report.print(cmd, facts)
 		},
 	}

@@ -22,7 +22,7 @@ type models struct {
 	filed, inForce, newest *grid.Region
 	all                    []*grid.Region
 	filedDigest            string
-	next                   uint64 // the first interval that has yet to open
+	held                   *plans
 }
 
 func readModels(party *folder.Party, p *pool.Pool, now time.Time) (*models, error) {
@@ -33,27 +33,41 @@ func readModels(party *folder.Party, p *pool.Pool, now time.Time) (*models, erro
 	if err != nil { // a number that only such a file has could be given twice
 		return nil, fmt.Errorf("mend or remove what cannot be read in %s: %w", party.Path(folder.RegionsDir), err)
 	}
-	m := &models{party: party, pool: p, filed: party.Region, all: []*grid.Region{party.Region}, next: nextInterval(p, now)}
+	m := &models{party: party, pool: p, filed: party.Region, held: readPlans(party, p, now)}
+	m.all = []*grid.Region{m.filed}
+	// If equipment has been edited in place, the file that the agent ran on says what the numbers have stood for.
+	if ranOn := m.held.ranOn(); ranOn != nil && ranOn.Identity() != m.filed.Identity() {
+		m.all = []*grid.Region{ranOn, m.filed}
+	}
 	for _, v := range versions {
 		m.all = append(m.all, v.Region)
 	}
-	self := party.Config.Party
-	m.inForce, m.newest = party.RegionFor(m.rosterInForce().Member(self)), party.RegionFor(p.Newest().Member(self))
+	m.inForce, m.newest = m.fileUnder(m.rosterInForce()), m.fileUnder(p.Newest())
 	digest, err := party.RegionDigest()
 	m.filedDigest = digest.String()
 	return m, err
 }
 
-func (m *models) rosterInForce() *pool.Roster { return m.pool.At(m.next - 1).Current() }
+func (m *models) rosterInForce() *pool.Roster { return m.pool.At(m.held.next - 1).Current() }
 
-// options tell the matcher all that the folder and the pool know.
-func (m *models) options(from uint64, held *plans) register.Options {
+func (m *models) fileUnder(r *pool.Roster) *grid.Region {
+	e := r.Member(m.party.Config.Party)
+	return m.all[max(0, slices.IndexFunc(m.all, func(file *grid.Region) bool { return e != nil && fits(file, e) }))]
+}
+
+// options tell the matcher all that the folder and the pool know, for a change from some interval or else the next.
+func (m *models) options(from uint64) register.Options {
 	o := poolOptions(m.pool, m.rosterInForce(), m.filed.ID)
-	o.Earlier, o.From = m.all, from
+	o.Earlier, o.From = slices.DeleteFunc(slices.Clone(m.all), m.isUnenrolledEdit), cmp.Or(from, m.held.next)
 	served := numbersOf(m.pool, m.rosterInForce().Version, func(region int) bool { return region == m.filed.ID })
 	o.IsAway = func(k grid.Kind, id int) bool { return served[number{k, id}] && !m.inForce.Has(k, id) }
-	o.Uses = held.uses
+	o.Uses, o.IsPlanned = m.held.uses, func(k grid.Kind, id int) bool { return m.held.hasFrom(k, id, o.From) }
 	return o
+}
+
+// isUnenrolledEdit is true of a region.json whose new equipment no input can have been given for.
+func (m *models) isUnenrolledEdit(file *grid.Region) bool {
+	return file == m.filed && !m.wasAmendedIn(file)
 }
 
 // A number is that of a piece of equipment of some kind.
@@ -142,14 +156,18 @@ func (m *models) checkFresh(file *grid.Region, path string) error {
 	return nil
 }
 
-// awaiting returns the folder's file for the same enrolment as another, if that is the last one made and is not in force yet.
+// awaiting returns the folder's file for the same enrolment as another, if that awaits its amendment or its first interval.
 func (m *models) awaiting(file *grid.Region) *grid.Region {
 	at := slices.IndexFunc(m.all, func(r *grid.Region) bool { return enrolAlike(r, file) })
 	if at < 0 || enrolAlike(file, m.inForce) {
 		return nil
 	}
-	last := m.party.LastEnrolled()
-	if enrolAlike(file, m.newest) || last != nil && fits(file, last) && !m.wasAmendedIn(file) {
+	for version := m.rosterInForce().Version + 1; version <= m.pool.Newest().Version; version++ {
+		if r, _ := m.pool.Version(version); enrolAlike(file, m.fileUnder(r)) {
+			return m.all[at]
+		}
+	}
+	if last := m.party.LastEnrolled(); last != nil && fits(file, last) && !m.wasAmendedIn(file) {
 		return m.all[at]
 	}
 	return nil
@@ -201,14 +219,13 @@ func (m *models) toEnrol(path string, force bool) (*grid.Region, error) {
 // matchUnasked is for a file that has not been through 'recut', such as an edited copy of region.json.
 // That may be enrolled if it has kept its numbers, and raises no question.
 func (m *models) matchUnasked(file *grid.Region, path string) (*grid.Region, error) {
-	held := readPlans(m.party, m.pool.Newest())
-	o := m.options(max(m.next, held.next), held)
+	o := m.options(0)
 	o.Numbered = m.isNumbered(file)
 	o.Uses = func(k grid.Kind, id int) []string {
 		if !m.inForce.Has(k, id) { // its coming is called off, and its inputs go on waiting
 			return nil
 		}
-		return held.uses(k, id)
+		return m.held.uses(k, id)
 	}
 	result, err := register.Match(m.newest, file, o)
 	if err != nil {
@@ -219,7 +236,7 @@ func (m *models) matchUnasked(file *grid.Region, path string) (*grid.Region, err
 	}
 	for _, c := range result.Changes {
 		if c.How == register.IsRenumbered || c.How == register.IsTurnedBack {
-			return nil, fmt.Errorf("%s must be %s (%s), so %w", c.What, c.How, cmp.Or(c.Detail, path), errNeedsRecut)
+			return nil, fmt.Errorf("%s must be %s (%s), so %w", c.What, c.How, c.Detail, errNeedsRecut)
 		}
 	}
 	result.Region.Register.Follows = m.filedDigest

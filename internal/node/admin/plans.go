@@ -1,24 +1,24 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
-	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // plans are all that relies on a region's equipment: its agent's inputs, in force or to come, and the pool's rules.
 type plans struct {
-	next    uint64 // the first interval that the agent has yet to bid
-	problem error  // why its inputs could not be read
-	bid     func(file *grid.Region, interval uint64) (*grid.Region, error)
+	*inputs.Holdings        // nil if there is a problem
+	problem          error  // why they could not be read
+	next             uint64 // the first interval that has yet to open
 
 	inputs map[number]map[string][]plan // by the name of their list, and then by interval
 	rules  map[number][]string
@@ -30,27 +30,38 @@ type plan struct {
 	figures string
 }
 
-func readPlans(party *folder.Party, r *pool.Roster) *plans {
-	p := &plans{inputs: map[number]map[string][]plan{}, rules: map[number][]string{}}
-	p.noteRules(r.Settings.Market)
-	c, _ := operator.ClientOf(party, "")
-	d, err := c.Dispatch(context.Background())
-	var read *inputs.Interval
-	if err == nil && d.Latest != nil {
-		p.next = d.Latest.Interval + 1
-		read, err = c.Inputs(context.Background(), p.next)
+func readPlans(party *folder.Party, in *pool.Pool, now time.Time) *plans {
+	p := &plans{next: nextInterval(in, now), inputs: map[number]map[string][]plan{}, rules: map[number][]string{}}
+	p.noteRules(in.Newest().Settings.Market)
+	p.Holdings, p.problem = spool.ReadOffline(party, in)
+	if p.problem != nil {
+		return p
 	}
-	p.problem = err
-	p.bid = func(file *grid.Region, _ uint64) (*grid.Region, error) {
-		if read == nil {
-			return file.Clone(), nil
-		}
-		return file.With(read.InForce)
-	}
-	if read != nil {
-		p.noteInputs(1, read.InForce)
+	p.next = max(p.next, p.Next())
+	rows, requests := p.Rows(), p.Requests()
+	intervals := slices.AppendSeq(slices.Collect(maps.Keys(rows)), maps.Keys(requests))
+	slices.Sort(intervals)
+	for _, n := range slices.Compact(intervals) {
+		p.noteInputs(uint64(n), rows[n])
+		p.noteInputs(uint64(n), requests[n])
 	}
 	return p
+}
+
+// ranOn is the file that the agent last ran on, or nil.
+func (p *plans) ranOn() *grid.Region {
+	if p.problem != nil {
+		return nil
+	}
+	return p.File()
+}
+
+// bid is a file with the inputs of an interval.
+func (p *plans) bid(file *grid.Region, interval uint64) (*grid.Region, error) {
+	if p.problem != nil {
+		return file.Clone(), nil
+	}
+	return file.With(p.InForce(file, interval))
 }
 
 func (p *plans) noteRules(m grid.Market) {
@@ -177,9 +188,10 @@ func (p *plans) uses(k grid.Kind, id int) (all []string) {
 	return append(all, p.rules[number{k, id}]...)
 }
 
-func (p *plans) isFedLoads() bool {
-	for n := range p.inputs {
-		if n.kind == grid.BusKind {
+// hasFrom reports whether a piece of equipment has an input for an interval, or for a later one.
+func (p *plans) hasFrom(k grid.Kind, id int, interval uint64) bool {
+	for _, list := range p.inputs[number{k, id}] {
+		if list[len(list)-1].from >= interval {
 			return true
 		}
 	}

@@ -32,10 +32,11 @@ type RecutOptions struct {
 // A Recut matches one model to an agent's folder. It changes nothing there.
 type Recut struct {
 	*models
-	model   *grid.Region
-	options register.Options
-	held    *plans
-	others  []*pool.Member // as the amendment would leave them, as far as is known
+	model, last *grid.Region
+	// restates says that the model is a file that waits to come into force. Its last is then region.json, edits and all.
+	restates bool
+	options  register.Options
+	others   []*pool.Member // as the amendment would leave them, as far as is known
 	register.Result
 }
 
@@ -49,8 +50,14 @@ func OpenRecut(party *folder.Party, p *pool.Pool, model Model, o RecutOptions, n
 	if err != nil {
 		return nil, fmt.Errorf("--first-interval: %w", err)
 	}
-	c := &Recut{models: m, model: model.Region, held: readPlans(party, p.Newest())}
-	c.options = m.options(max(from, m.next, c.held.next, p.Newest().FirstInterval), c.held)
+	if next := m.held.next; 0 < from && from < next {
+		return nil, fmt.Errorf("interval %d has opened already: the next is %s", from, describeInterval(p, next))
+	}
+	c := &Recut{models: m, model: model.Region, last: m.newest}
+	if model.Case == nil && m.awaiting(model.Region) != nil {
+		c.restates, c.last = true, m.inForce
+	}
+	c.options = m.options(from)
 	c.options.SameRows, c.options.Numbered = o.SameRows, model.Case == nil && m.isNumbered(model.Region)
 	model.describe(&c.options)
 	c.others, err = addNeighbours(&c.options, p.Newest(), party.Config.Party, o.With)
@@ -101,9 +108,12 @@ func addNeighbours(o *register.Options, newest *pool.Roster, self pool.Party, pa
 // Match returns the questions that some answers leave open. Once there are none, the Recut has its Region.
 func (c *Recut) Match(answers register.Answers) (_ []register.Question, err error) {
 	c.options.Answers = answers
-	c.Result, err = register.Match(c.newest, c.model, c.options)
+	c.Result, err = register.Match(c.last, c.model, c.options)
 	if err != nil || len(c.Questions) > 0 {
 		return c.Questions, err
+	}
+	if c.restates {
+		c.Region = c.model
 	}
 	c.Region.Register.Follows = c.filedDigest
 	return nil, c.checkPassedNames()

@@ -20,7 +20,9 @@ type RecutFacts struct {
 	// Neighbours must enrol in the same amendment, since they describe a tie or a link otherwise.
 	Neighbours []int    `json:"neighbours,omitempty"`
 	Warnings   []string `json:"warnings,omitempty"`
-	Trial      *Trials  `json:"trial,omitempty"`
+	// Restates says that the file is one that is enrolled already, and so needs no amendment of its own.
+	Restates bool    `json:"restates,omitempty"`
+	Trial    *Trials `json:"trial,omitempty"`
 }
 
 // ChangeFacts are a change, with the inputs and the pool's rules that are about its equipment.
@@ -31,14 +33,15 @@ type ChangeFacts struct {
 
 // Facts describes a Recut that has no open question.
 func (c *Recut) Facts() RecutFacts {
-	facts := RecutFacts{Region: c.Region.ID, From: c.options.From, Changes: []ChangeFacts{}, Neighbours: c.neighbours()}
+	facts := RecutFacts{Region: c.Region.ID, From: c.options.From, Changes: []ChangeFacts{}, Restates: c.restates}
+	facts.Neighbours = c.neighbours()
 	for _, change := range c.Changes {
 		facts.Changes = append(facts.Changes, ChangeFacts{change, c.held.uses(change.Kind, change.ID)})
 	}
 	slices.SortStableFunc(facts.Changes, func(a, b ChangeFacts) int {
 		return slices.Index(register.Hows, a.How) - slices.Index(register.Hows, b.How)
 	})
-	_, redrawn := register.Redraw(c.options.Interfaces, c.newest, c.Region)
+	_, redrawn := register.Redraw(c.options.Interfaces, c.last, c.Region)
 	facts.Interfaces, facts.Warnings = InterfaceFlags(redrawn), c.warnings()
 	return facts
 }
@@ -73,32 +76,23 @@ func (c *Recut) neighbours() (regions []int) {
 func (c *Recut) warnings() (all []string) {
 	if c.held.problem != nil {
 		all = append(all, fmt.Sprint("the agent's inputs could not be read, so none is listed: ", c.held.problem))
+	} else {
+		all = c.held.Warnings(c.Region, c.options.From)
 	}
 	market, beside := c.pool.Newest().Settings.Market, map[[2]int][]int{}
 	place := func(b [2]int) [2]int { return [2]int{min(b[0], b[1]), max(b[0], b[1])} }
 	for _, b := range c.Region.Places(grid.BranchKind) {
 		beside[place(b.At)] = append(beside[place(b.At)], b.ID)
 	}
-	amended, _ := register.Redraw(market.Interfaces, c.newest, c.Region)
+	amended, _ := register.Redraw(market.Interfaces, c.last, c.Region)
 	for _, change := range c.Changes {
 		arrives := change.How == register.IsNew || change.How == register.IsBack || change.How == register.IsTransferred
-		switch {
-		case !arrives || change.ID == 0:
-		case change.Kind == grid.BusKind && c.held.isFedLoads():
-			all = append(all, fmt.Sprintf("give %s a load for interval %d, even if it is 0: the case's figure is not bid", change.What, c.options.From))
-		case change.Kind == grid.GenKind && needsOffer(c.Region, change.ID):
-			all = append(all, fmt.Sprintf("give %s an offer for interval %d, or the region sits out", change.What, c.options.From))
-		case change.Kind == grid.BranchKind:
+		if arrives && change.Kind == grid.BranchKind {
 			b := c.Region.Branch(change.ID)
 			all = append(all, unguarded(change, beside[place([2]int{b.From, b.To})], amended, market.Contingencies)...)
 		}
 	}
 	return all
-}
-
-func needsOffer(r *grid.Region, gen int) bool {
-	g := r.Gen(gen)
-	return g.InService && (g.Unpriced || g.Unrated || r.Register.Entry(grid.GenKind, gen).Transferred)
 }
 
 // unguarded warns of a new branch that the pool treats otherwise than one beside it.
@@ -173,4 +167,15 @@ func (r *Report) Recut(p *pool.Pool, facts RecutFacts) {
 	if len(facts.Neighbours) > 0 {
 		r.Say("What is shared with regions %s changes, so they must enrol in the same amendment.", ListSome(facts.Neighbours))
 	}
+}
+
+// NextStep says what to do with a new file.
+func (r *Report) NextStep(dir, file string, facts RecutFacts) {
+	if facts.Restates {
+		r.Say("%s is to take the place of a file that is enrolled already. Run this, and then restart the agent:\n"+
+			"  tieline pool rotate %s --region %[1]s --keep-keys --force", file, dir)
+		return
+	}
+	r.Say("%s holds the new file. Keep it private, and enrol it with:\n"+
+		"  tieline pool propose %s --region %[1]s --first-interval %[3]d --reason TEXT --out FILE", file, dir, facts.From)
 }

@@ -50,7 +50,7 @@ func (c *Recut) Try(last *operator.Detail, solve Solver) *Trials {
 			t.HeldAt, exportsMW[number{grid.LinkKind, l.Link}] = last.InForce.Interval, l.MW
 		}
 	}
-	t.Last, t.Next = c.trial(c.newest, exportsMW, solve), c.trial(c.Region, exportsMW, solve)
+	t.Last, t.Next = c.trial(c.last, exportsMW, solve), c.trial(c.Region, exportsMW, solve)
 	return t
 }
 

@@ -5,11 +5,15 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Holdings are the inputs in a copy of a region's vault, for a command that runs beside its agent or in its absence.
 // They have been converted, if they are of an earlier format, just as the agent would.
-type Holdings struct{ s *Store }
+type Holdings struct {
+	s     *Store
+	ranOn pool.Hash
+}
 
 // HoldingsOf reads a vault's map, which may be empty. outlookAt gives the outlook while an interval is open.
 func HoldingsOf(values map[string][]byte, outlookAt func(interval uint64) *Outlook) (*Holdings, error) {
@@ -21,13 +25,17 @@ func HoldingsOf(values map[string][]byte, outlookAt func(interval uint64) *Outlo
 	s.opened, s.committed = s.lastBid().interval, s.passed
 	s.outlook = outlookAt(s.past() + 1)
 	s.base, s.rules.RegionFile = s.outlook.Present.Region, s.outlook.Present.File
+	ranOn := s.notedFile()
 	s.settleClaims(s.notedRegion, s.outlook.Coming)
 	s.takeFile()
-	return &Holdings{s}, nil
+	return &Holdings{s, ranOn}, nil
 }
 
 // Next is the first interval that the copy does not know to have opened.
 func (h *Holdings) Next() uint64 { return h.s.past() + 1 }
+
+// File is the region.json that the agent last ran on, or nil.
+func (h *Holdings) File() *grid.Region { return h.s.versionOf(&h.s.contents, h.ranOn) }
 
 // Requests has what the API was given, by interval. Of intervals long past that is only what later ones have not overruled.
 func (h *Holdings) Requests() schedule.Rows { return rowsOf(h.s.requested()) }

@@ -39,6 +39,8 @@ type Options struct {
 	Interfaces []grid.Interface
 	// Uses describes whatever relies on a piece of equipment, such as a planned outage. That is not retired unasked.
 	Uses func(k grid.Kind, id int) []string
+	// IsPlanned reports whether a piece has inputs from From on. If its older ones are to stop counting, those are asked about.
+	IsPlanned func(k grid.Kind, id int) bool
 	// IsAway reports whether a piece has been in force in the region, and is not now. Its old inputs must not come back.
 	IsAway func(k grid.Kind, id int) bool
 	// From is the first interval in which the next file may be in force.
@@ -81,10 +83,13 @@ type matching struct {
 // An error is about an answer. It changes neither region.
 func Match(old, next *grid.Region, o Options) (Result, error) {
 	never := func(grid.Kind, int) bool { return false }
-	for _, f := range []*func(grid.Kind, int) bool{&o.Taken, &o.InCase, &o.IsAway} {
+	for _, f := range []*func(grid.Kind, int) bool{&o.Taken, &o.InCase, &o.IsAway, &o.IsPlanned} {
 		if *f == nil {
 			*f = never
 		}
+	}
+	if o.Uses == nil {
+		o.Uses = func(grid.Kind, int) []string { return nil }
 	}
 	m := &matching{Options: o, old: old, next: next, used: map[string]bool{}}
 	m.files = append([]*grid.Region{old}, newestFirst(o.Earlier)...)

@@ -25,6 +25,8 @@ const (
 	Redrawing
 	// Naming asks whether a name Passes to a row, or Stays with the piece that had it.
 	Naming
+	// Planning asks whether the plans for a piece that is back, or has another meaning, are Meant for it as it now is.
+	Planning
 	// Feeds asks how inputs point to equipment, for a grid.FeedsUse.
 	Feeds
 )
@@ -35,6 +37,7 @@ const (
 	Same, Turned  = "same", "turned"
 	Case, Pool    = "case", "pool"
 	Passes, Stays = "passes", "stays"
+	Meant         = "meant"
 )
 
 // FeedsSubject is that of the question whose answer is a grid.FeedsUse.
@@ -48,7 +51,7 @@ type Question struct {
 
 	Topic Topic     `json:"-"`
 	Kind  grid.Kind `json:"-"`
-	// Number is permanent for Retiring and Redrawing, and otherwise the row's in the case.
+	// Number is permanent for Retiring, Redrawing and Planning, and otherwise the row's in the case.
 	Number int `json:"-"`
 }
 
@@ -211,7 +214,7 @@ func describePlace(at [2]int) string {
 // It may only have moved too far for any rule to see.
 func (m *matching) askOfRetired(t *table) {
 	for _, p := range t.known {
-		if p.retired || p.match != nil || m.Uses == nil {
+		if p.retired || p.match != nil {
 			continue
 		}
 		if uses := m.Uses(t.kind, p.id); len(uses) > 0 {
@@ -220,6 +223,16 @@ func (m *matching) askOfRetired(t *table) {
 					describe(t.kind, p.id, p), strings.Join(uses, "; ")),
 				Choices: []Choice{{Retired, "it has gone, and those stop counting"}}})
 		}
+	}
+}
+
+// askOfPlans is for a piece whose old inputs stop counting. That goes by their intervals, so it does not stop old plans.
+func (m *matching) askOfPlans(k grid.Kind, id int) {
+	if m.IsPlanned(k, id) {
+		m.ask(Question{Topic: Planning, Kind: k, Number: id, Subject: fmt.Sprintf("plans of %s %d", k, id),
+			Text: fmt.Sprintf("Are the plans for %s meant for it as it now is? It is back, or stands for another model of the outside. "+
+				"If they are not, take them back and run this again. It has %s.", m.Region.Label(k, id), strings.Join(m.Uses(k, id), "; ")),
+			Choices: []Choice{{Meant, fmt.Sprint("those from interval ", m.From, " on are to count")}}})
 	}
 }
 

@@ -40,6 +40,9 @@ func withoutKey(keys []string, key string) []string {
 func (m *matching) record(t *table) {
 	var entries grid.Entries
 	add := func(e grid.Entry) {
+		if e.Retired == nil && e.InputsFrom != m.entryOf(t.kind, e.ID).InputsFrom {
+			m.askOfPlans(t.kind, e.ID)
+		}
 		if !reflect.DeepEqual(e, grid.Entry{ID: e.ID}) {
 			entries = append(entries, e)
 		}
