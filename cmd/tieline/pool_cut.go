@@ -99,6 +99,6 @@ func joinPool(cmd *cobra.Command, poolFile string, model admin.Model, asking *ma
 	if err := asking.interview(cmd).Run(model, newcomer.Match); err != nil {
 		return nil, nil, err
 	}
-	_, redrawn := register.Redraw(p.Newest().Settings.Market.Interfaces, new(grid.Region), newcomer.Region)
+	_, redrawn := register.Redraw(p.Newest().Settings.Market.Interfaces, newcomer.Region)
 	return newcomer.Region, redrawn, nil
 }

@@ -60,20 +60,28 @@ func (p *Pool) noteRoster() {
 // Recut exports the world, and has each operator match that by itself, for an amendment from some interval on.
 // It fails unless the new files are the true grid, with every piece under the number and the direction that it had.
 func (p *Pool) Recut(from uint64) error {
+	return p.RecutBy(from, func(old, next *grid.Region) (*grid.Region, error) {
+		result, err := p.Match(old, next, p.Options(old, from))
+		return result.Region, err
+	})
+}
+
+// RecutBy is Recut with another way to match a region, such as the command.
+func (p *Pool) RecutBy(from uint64, match func(old, next *grid.Region) (*grid.Region, error)) error {
 	p.Export = p.World.Export()
 	var files []*grid.Region
 	for i, old := range p.Files {
-		result, err := p.Match(old, p.Export.Regions[i], p.Options(old, from))
+		file, err := match(old, p.Export.Regions[i])
 		if err != nil {
 			return fmt.Errorf("region %d: %w", old.ID, err)
 		}
-		files = append(files, result.Region)
+		files = append(files, file)
 	}
 	if err := p.learnNumbers(files, from); err != nil {
 		return err
 	}
-	for i, r := range files {
-		p.Interfaces, _ = register.Redraw(p.Interfaces, p.Files[i], r)
+	for _, r := range files {
+		p.Interfaces, _ = register.Redraw(p.Interfaces, r)
 	}
 	p.Files = files
 	p.noteRoster()

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/register"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -31,6 +32,34 @@ func checkLimitsAreKept(r *pool.Roster, standIns []*folder.StandIn) error {
 	return fmt.Errorf("regions %v have limits on interfaces that the pool's map lacks, which nobody would keep: "+
 		"add the flags that 'tieline pool cut' printed, which by these enrolments are %s. "+
 		"If a limit is not wanted, take it out of the region's file and enrol again", slices.Compact(regions), InterfaceFlags(unmapped))
+}
+
+// checkRedrawn declines a roster whose map has an interface otherwise than a file from 'recut', unless its drafter has
+// given that interface anew. The file's operator has chosen to redraw it, and its limits are for the new branches.
+func checkRedrawn(now, next *pool.Roster, standIns []*folder.StandIn) error {
+	amended := next.Settings.Market.Interfaces
+	for _, s := range standIns {
+		if next.Member(pool.Agent(s.Region)).Register.IsZero() {
+			continue
+		}
+		x, _, err := next.OpenEnrolled(s.Region, s.Key)
+		if err != nil {
+			return err
+		}
+		amended, _ = register.Redraw(amended, &x.Equipment)
+	}
+	var lacking []grid.Interface
+	for _, f := range next.Settings.Market.Interfaces {
+		wanted := amended[slices.IndexFunc(amended, func(g grid.Interface) bool { return g.ID == f.ID })]
+		if !register.SameSum(f, wanted) && slices.ContainsFunc(now.Settings.Market.Interfaces, f.Equal) {
+			lacking = append(lacking, wanted)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these enrolments redraw interfaces: add %s. If the pool's map is right as it is, "+
+		"their operators must run 'tieline pool recut' again, and answer so", InterfaceFlags(lacking))
 }
 
 // withPart adds one region's part of an interface to a list. Both ends of a tie list it, and it counts once.

@@ -32,11 +32,10 @@ type Proposal struct {
 // EnrolOwn enrols the next file of the agent whose folder this is, and adds that to the proposal.
 // Any --interface is laid over what the file asks of the pool's map.
 func (o *Proposal) EnrolOwn(dir, regionFile string, force bool) error {
-	party, p, err := OpenMember(dir)
+	party, _, err := OpenMember(dir)
 	if err != nil {
 		return err
 	}
-	last := party.RegionFor(p.Newest().Member(party.Config.Party))
 	e, err := Rotate(dir, RotateOptions{RegionFile: regionFile, KeepKeys: true, Force: force})
 	if err != nil {
 		return err
@@ -44,7 +43,7 @@ func (o *Proposal) EnrolOwn(dir, regionFile string, force bool) error {
 	next, given := party.RegionFor(e.Member), o.Settings
 	o.Enrolments = append(o.Enrolments, party.Path(folder.EnrolmentFile))
 	o.Settings = func(s pool.Settings, names *grid.Directory) (pool.Settings, error) {
-		s.Market.Interfaces, _ = register.Redraw(s.Market.Interfaces, last, next)
+		s.Market.Interfaces, _ = register.Redraw(s.Market.Interfaces, next)
 		return given(s, names)
 	}
 	return nil
@@ -69,7 +68,7 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 	}
 	facts = r.Amendment(p, a, next)
 	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now), folder.CheckStandIns(next, o.standIns),
-		checkLimitsAreKept(next, o.standIns))
+		checkLimitsAreKept(next, o.standIns), checkRedrawn(p.Newest(), next, o.standIns))
 }
 
 func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {

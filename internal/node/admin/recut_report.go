@@ -41,7 +41,7 @@ func (c *Recut) Facts() RecutFacts {
 	slices.SortStableFunc(facts.Changes, func(a, b ChangeFacts) int {
 		return slices.Index(register.Hows, a.How) - slices.Index(register.Hows, b.How)
 	})
-	_, redrawn := register.Redraw(c.options.Interfaces, c.last, c.Region)
+	_, redrawn := register.Redraw(c.options.Interfaces, c.Region)
 	facts.Interfaces, facts.Warnings = InterfaceFlags(redrawn), c.warnings()
 	return facts
 }
@@ -84,7 +84,7 @@ func (c *Recut) warnings() (all []string) {
 	for _, b := range c.Region.Places(grid.BranchKind) {
 		beside[place(b.At)] = append(beside[place(b.At)], b.ID)
 	}
-	amended, _ := register.Redraw(market.Interfaces, c.last, c.Region)
+	amended, _ := register.Redraw(market.Interfaces, c.Region)
 	for _, change := range c.Changes {
 		arrives := change.How == register.IsNew || change.How == register.IsBack || change.How == register.IsTransferred
 		if arrives && change.Kind == grid.BranchKind {

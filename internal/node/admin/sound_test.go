@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -70,33 +69,23 @@ func TestNoUnitIsLostBesideGatewaysThatLackTheOutsidesUnits(t *testing.T) {
 	pooltest.WantError(t, err, "lack the units outside the pool")
 }
 
-func TestATieOnAnInterfaceIsTurnedRoundOnlyWithItsSign(t *testing.T) {
-	p := pooltest.New(4, 2)
-	tie := p.Pool.Newest().Agents[0].Territory.Ties[0]
-	mapped := func(signed int) grid.Market {
-		return grid.Market{Interfaces: []grid.Interface{{ID: 1, Branches: []int{signed}}}}
-	}
-	p.SetMarket(mapped(tie.Branch))
-	now := p.Pool.Newest()
-	a := turning(p, tie)
-	checks := Checks{AllowRefusals: true}
-	pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would be turned round")
-	a.Settings = new(now.Settings)
-	a.Settings.Market = mapped(-tie.Branch)
-	must(0, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)))
-}
-
-// A file that turns a tie round turns its angle limits too, so their interface must keep its sign.
-func TestATieWithUnevenAngleLimitsIsTurnedRoundUnderItsOwnSign(t *testing.T) {
-	if openbug.Expect(t, "would be turned round") {
-		return
-	}
-	p := pooltest.New(4, 2)
-	tie := p.Pool.Newest().Agents[0].Territory.Ties[0]
-	p.SetMarket(grid.Market{Interfaces: []grid.Interface{{ID: 1_000_000_000 + tie.Branch, Branches: []int{tie.Branch}}}})
-	now := p.Pool.Newest()
-	if err := (&Checks{AllowRefusals: true}).checkSlips(p.Pool, turning(p, tie), now.Settings.Opening(10)); err != nil {
-		t.Error(err)
+// Plans, loss points and uneven angle limits go by a tie's direction too, so no new sign on an interface makes it safe.
+func TestNoTieIsTurnedRound(t *testing.T) {
+	for _, id := range []int{0, 1, 1_000_000_002} {
+		p := pooltest.New(4, 2)
+		tie := p.Pool.Newest().Agents[0].Territory.Ties[0]
+		mapped := func(signed int) (m grid.Market) {
+			if id != 0 {
+				m.Interfaces = []grid.Interface{{ID: id, Branches: []int{signed}}}
+			}
+			return m
+		}
+		p.SetMarket(mapped(tie.Branch))
+		now, a, checks := p.Pool.Newest(), turning(p, tie), Checks{AllowRefusals: true}
+		pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would turn branch 2 round")
+		a.Settings = new(now.Settings)
+		a.Settings.Market = mapped(-tie.Branch)
+		pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would turn branch 2 round")
 	}
 }
 

@@ -22,7 +22,7 @@ func (m *matching) rewriteInterfaces() {
 		}
 		// A RAW file has no interfaces, so its operator has put these limits in the region's file by hand.
 		if !caseHasAny && !m.Numbered || m.askOfDropped(was) == Pool {
-			was.Interface = was.Within(r.HasBranch)
+			was.Interface, _ = m.mapped(was.ID)
 			r.Interfaces = append(r.Interfaces, was)
 		}
 	}
@@ -63,18 +63,16 @@ func interfaceIn(r *grid.Region, id int) (grid.LimitedInterface, bool) {
 func (m *matching) mapped(id int) (part grid.Interface, found bool) {
 	at := slices.IndexFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == id })
 	if at < 0 {
-		return part, false
+		return grid.Interface{ID: id}, false
 	}
 	return m.Interfaces[at].Within(m.Region.HasBranch), true
 }
 
-// Redraw returns a pool's map as it must be once a region has gone from one file to the next, and lists what that changes.
-// The map keeps the other regions' parts, and whatever the pool has chosen for a part that is alike in both files.
-func Redraw(all []grid.Interface, old, next *grid.Region) (amended, changed []grid.Interface) {
+// Redraw returns a pool's map with a region's parts as its file has them, and lists the interfaces that that changes.
+func Redraw(all []grid.Interface, next *grid.Region) (amended, changed []grid.Interface) {
 	amended = slices.Clone(all)
 	for _, f := range next.Interfaces {
 		at, isMapped := slices.BinarySearchFunc(amended, f.ID, func(g grid.Interface, id int) int { return g.ID - id })
-		was, had := interfaceIn(old, f.ID)
 		switch {
 		case len(f.Branches) == 0:
 			continue
@@ -82,8 +80,6 @@ func Redraw(all []grid.Interface, old, next *grid.Region) (amended, changed []gr
 			continue
 		case !isMapped:
 			amended = slices.Insert(amended, at, grid.Interface{ID: f.ID})
-		case had && SameSum(was.Within(next.HasBranch), f.Interface):
-			continue
 		case SameSum(amended[at].Within(next.HasBranch), f.Interface):
 			continue
 		}
@@ -101,11 +97,6 @@ func SameSum(a, b grid.Interface) bool {
 
 // askOfRedrawn returns an interface of the case as the next file is to have it.
 func (m *matching) askOfRedrawn(f grid.LimitedInterface) grid.LimitedInterface {
-	was, had := interfaceIn(m.old, f.ID)
-	if kept := was.Within(m.Region.HasBranch); had && SameSum(kept, f.Interface) {
-		f.Interface = kept
-		return f
-	}
 	mapped, isMapped := m.mapped(f.ID)
 	switch {
 	case isMapped && SameSum(mapped, f.Interface):
