@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,7 +36,7 @@ type week struct {
 
 func newWeek(t *testing.T, regions []*grid.Region, s pool.Settings, agentsPerProcess int) *week {
 	w := &week{trial{t: t}, t.TempDir()}
-	w.Pool = New(Options{Binary: childtest.Build(t, "cmd/tieline"), Dir: t.TempDir(), Regions: regions, Replicas: 3,
+	w.Pool = New(Options{Binary: childtest.Build(t), Dir: t.TempDir(), Regions: regions, Replicas: 3,
 		AgentsPerProcess: agentsPerProcess, Settings: s})
 	t.Cleanup(w.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -43,7 +45,9 @@ func newWeek(t *testing.T, regions []*grid.Region, s pool.Settings, agentsPerPro
 	return w
 }
 
-func (w *week) file(name string, parts ...any) string { return filepath.Join(w.work, fmt.Sprintf(name, parts...)) }
+func (w *week) file(name string, parts ...any) string {
+	return filepath.Join(w.work, fmt.Sprintf(name, parts...))
+}
 
 func (w *week) agent(region int) string { return w.path(pool.Agent(region), "") }
 
@@ -85,7 +89,7 @@ func rawCase(buses, loads, gens, lines string) []byte {
 	unit := regexp.MustCompile(`(?m)^(\d+,\S+) (\S+)$`).ReplaceAllString(gens, "$1,0,0,0,0,1,0,100,0,1,0,0,1,1,100,$2,0")
 	load := regexp.MustCompile(`(?m)^(\d+) (\S+)$`).ReplaceAllString(loads, "$1,'1',1,1,1,$2,0")
 	line := regexp.MustCompile(`(?m)^(\S+) (\S+)$`).ReplaceAllString(lines, "$1,0,$2,0,900,0,900,0,0,0,0,1")
-	return []byte(`0,100.0,33,0,0,60
+	return []byte(strings.ReplaceAll(`0,100.0,33,0,0,60
 title
 
 115,'ARTHUR',230,2,1
@@ -103,7 +107,7 @@ title
 301,401,'1',0,0.1,0,900,0,900,0,0,0,0,1
 0 /
 Q
-`)
+`, ",", ", "))
 }
 
 // One week's model has each of five changes that once gave a wrong dispatch, or none.
@@ -123,10 +127,15 @@ func TestRealTimeARawModelIsLoadedWithItsPlans(t *testing.T) {
 	put := func(region int, interval uint64, body string) {
 		t.Helper()
 		agent := w.Operator(region)
-		out, err := exec.Command("curl", "--noproxy", "*", "-sS", "--fail-with-body", "-X", "PUT", "-H", "Authorization: Bearer "+agent.Token,
-			"-d", body, fmt.Sprintf("%s/v1/regions/%d/inputs/%d", agent.URL, region, interval)).CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s: %v: %s", body, err, out)
+		url := fmt.Sprintf("%s/v1/regions/%d/inputs/%d", agent.URL, region, interval)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(body))
+		w.check(err)
+		request.Header.Set("Authorization", "Bearer "+agent.Token)
+		response, err := w.http.Do(request)
+		w.check(err)
+		defer response.Body.Close()
+		if answer, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusNoContent {
+			t.Fatalf("%s: %s: %s", body, response.Status, answer)
 		}
 	}
 	const loads = `"loads": [{"bus": 118, "mw": 300}, {"bus": 120, "mw": 500}]`
