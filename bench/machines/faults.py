@@ -1,4 +1,5 @@
 """The faults of `links`. Each row of the journal's table is a list of blows, and a blow strikes some parties for a time."""
+import math
 import random
 
 SITE_OF_REPLICA = {1: 0, 2: 1, 3: 2, 4: 0, 5: 2}  # the client is on site 1
@@ -20,6 +21,10 @@ def blows(row, at_s, long_s, hosts, buses):
     def beside(party):
         return [p for p in hosts if hosts[p] == hosts[party]]
 
+    def spared(parties):
+        """As many as the quorum can spare."""
+        return [p for p in parties if p.startswith("replica")] + [p for p in parties if p.startswith("agent")][:(len(buses) - 1) // 3]
+
     sites = [[p for p in hosts if site_of(p) == site] for site in range(3)]
     replicas = [p for p in hosts if p.startswith("replica")]
     some = [f"agent-{r}" for r in random.Random(1).sample(sorted(buses), min(26, len(buses) // 4))]
@@ -30,6 +35,8 @@ def blows(row, at_s, long_s, hosts, buses):
         "largest": [cut([f"agent-{max(buses, key=buses.get)}"])],
         "several": [cut(some)],
         "site": [cut(sites[2])],
+        "site-gone": [cut(spared(sites[2]), until=math.inf)],
+        "first-gone": [cut(spared(sites[0]), until=math.inf)],
         "split": [cut(sites[0], peers=sorted({hosts[p] for p in sites[2]}))],
         "blink": [cut(some, until=at_s + 2)],
         "site-blink": [cut(sites[2], until=at_s + 2)],

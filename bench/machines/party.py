@@ -33,6 +33,8 @@ class Party:
         self.folder, self.process = options.folder / name, None
         verb = "coordinator" if name.startswith("replica") else "agent"
         self.command = [*line.prefix, options.tieline, verb, str(self.folder), "--log-format=json", "--log-level=debug"]
+        if options.trace:  # debug logs would cost more than the trace does
+            self.command[-1:] = [f"--trace={options.out / options.name}"]
 
     def play(self):
         """May begin in the middle of a run, as it does after the machine has really lost power."""

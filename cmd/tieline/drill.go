@@ -52,6 +52,8 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see check/README.md)")
 	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
 	f.BoolVar(&options.Sparse, "record-sparsely", false, "a record for a long run: no frames, no debug logs, and few reads")
+	// --trace is that of the parties, and off for the same reason: see nodeFlags.
+	f.BoolVar(&options.Trace, "trace", false, "have every party write down where its time goes (see bench/README.md)")
 	// --rest gains the cost of an idle pool. It is off because it lengthens the drill by that much. Give it after a
 	// change to heartbeats or polling. See journal/decisions/resting.md, which has the figures.
 	f.DurationVar(&options.Rest, "rest", 0, "after the last interval, leave the pool idle for this long, and report what that costs")

@@ -19,6 +19,7 @@ import (
 // nodeFlags are what 'coordinator' and 'agent' share. They override config.json.
 type nodeFlags struct {
 	api, tlsCert, tlsKey, pprof string
+	trace                       string
 	replicas                    map[string]string
 	logFormat, logLevel         string
 }
@@ -30,6 +31,9 @@ func (f *nodeFlags) register(cmd *cobra.Command, api string) {
 	flags.StringVar(&f.tlsKey, "tls-key", "", "that certificate's key, a PEM `file`")
 	flags.StringToStringVar(&f.replicas, "replica", nil, "dial a replica elsewhere than pool.json says, as `N=host:port`")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiles at this loopback `host:port`")
+	// --trace gains the tables of bench/spent. It is off because it costs processor time and disk. Give it to every
+	// party of a run that is to be measured. See journal/decisions/trace.md, which has the figures.
+	flags.StringVar(&f.trace, "trace", "", "write down where the time goes, in this `folder` (see bench/README.md)")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug (every round), info, warn or error")
 }
@@ -58,6 +62,7 @@ func (f *nodeFlags) open(dir string) (*folder.Party, error) {
 	if err := party.StayWhereListed(); err != nil {
 		return nil, err
 	}
+	party.TraceDir = f.trace
 	c := &party.Config
 	if f.api != "" {
 		c.API, party.NextAPI = f.api, ""

@@ -23,13 +23,14 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/trace"
 )
 
 const (
 	// serverName is the one name in the certificate that all replicas share, so
 	// that a pool can be founded before its machines are known.
 	serverName = "replica"
-	patience   = 2 * time.Minute
+	patience   = 3 * time.Minute // more than the deadline of the largest pools
 )
 
 func main() {
@@ -61,8 +62,19 @@ func read(dir string, intervals int, out string, urls []string) error {
 	if err := result.WritePool(c.Pool()); err != nil {
 		return err
 	}
+	traced, err := trace.Open(filepath.Join(out, trace.Client), trace.Record{Party: trace.Client}, func(why error) { log.Print(why) })
+	if err != nil {
+		return err
+	}
+	defer traced.Close()
 	for n := 1; n <= intervals; n++ {
-		if err := await(c, result, n, p.Current().Settings.Opening(uint64(n))); err != nil {
+		// A pool that runs on demand opens each interval as the last one ends, and its agents' traces say when.
+		opening := time.Now()
+		if settings := p.Current().Settings; !settings.OnDemand() {
+			opening = settings.Opening(uint64(n))
+			traced.Note(trace.Opened, n, opening)
+		}
+		if err := await(c, result, traced, n, opening); err != nil {
 			return fmt.Errorf("interval %d: %w", n, err)
 		}
 	}
@@ -97,13 +109,14 @@ func connect(dir string, urls []string) (*client.Client, error) {
 	return client.New(client.Config{Pool: file, URLs: urls, Tokens: tokens, HTTPClient: &http.Client{Transport: transport}})
 }
 
-func await(c *client.Client, result *workload.ResultFolder, n int, opening time.Time) error {
+func await(c *client.Client, result *workload.ResultFolder, traced *trace.Log, n int, opening time.Time) error {
 	ctx, cancel := context.WithDeadline(context.Background(), opening.Add(patience))
 	defer cancel()
 	o, err := c.Await(ctx, uint64(n))
 	if err != nil {
 		return err
 	}
+	traced.Note(trace.Verified, n, time.Now())
 	r := workload.IntervalReport{
 		Interval: n, Status: workload.Refused, Reason: o.Reason, InForce: int(o.InForce),
 		Seconds: time.Since(opening).Seconds(), Rounds: o.Notes.Rounds, Absent: o.Absent,

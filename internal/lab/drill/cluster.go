@@ -151,6 +151,9 @@ func (c *cluster) plan(founded *pool.Pool) error {
 		spec.Binary, spec.Log = c.options.Binary, filepath.Join(c.options.Out, logsDir, spec.Name+".log")
 		spec.PipeLog = c.mayFillDisk(p.party())
 		spec.Args = append(spec.Args, "--log-format", "json", "--log-level", level)
+		if c.options.Trace {
+			spec.Args = append(spec.Args, "--trace", c.options.traceDir())
+		}
 		if err := os.Remove(spec.Log); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

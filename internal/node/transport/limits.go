@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/node/network"
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/sleep"
+	"tieline.dev/tieline/internal/trace"
 )
 
 const (
@@ -79,6 +80,10 @@ type Limits struct {
 	// The peer learns it in the handshake and sends keepalives by itself, so a
 	// link that is merely quiet stays up. 0 means never.
 	IdleTimeout time.Duration
+
+	// Trace, if set, gets a record of each frame that is sent. Describe must then say there what the frame is, and for whom.
+	Trace    *trace.Log
+	Describe func(r *trace.Record, frame []byte)
 
 	// Format, if set, gives the format in which this end speaks. It is asked at each handshake.
 	Format func() int

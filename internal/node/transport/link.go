@@ -72,6 +72,7 @@ type Link struct {
 
 	mu        sync.Mutex // guards the rest
 	outbox    *outbox.Outbox
+	tracer    *tracer
 	writing   bool
 	owed      byte   // acknowledgement or ask, if one must go even with no chunk
 	reported  uint64 // the last count of received that went to the peer
@@ -84,7 +85,8 @@ type Link struct {
 func newLink(raw, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Duration) *Link {
 	l := &Link{raw: raw, conn: conn, peer: peer, limits: lim.withDefaults(), wrote: make(chan struct{}, 1)}
 	l.life, l.end = context.WithCancelCause(context.Background())
-	l.outbox, l.writer.batchBytes = outbox.New(l.limits.MaxQueueBytes, lim.Watch), firstBatchBytes
+	tracer, watch := watching(l)
+	l.outbox, l.tracer, l.writer.batchBytes = outbox.New(l.limits.MaxQueueBytes, watch), tracer, firstBatchBytes
 	l.reader.bytes = gate.Bucket{PerSecond: lim.ReadBytesPerSecond, Burst: burst}
 	l.reader.frames = gate.Bucket{PerSecond: lim.ReadFramesPerSecond, Burst: burst}
 	gate.LimitUnsent(raw, unsentBytes)

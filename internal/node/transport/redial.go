@@ -23,6 +23,7 @@ type tcpState struct {
 	backingOff bool // a timeout has passed, and nothing was acknowledged since
 
 	roundTrip time.Duration // the shortest that it has seen
+	resent    uint32        // packets, in all
 }
 
 // full reports whether the connection is working through a backlog.

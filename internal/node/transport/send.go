@@ -150,7 +150,9 @@ func (l *Link) nextBatch(batch []byte) []byte {
 		if !ok {
 			break
 		}
+		before := len(batch)
 		batch, needed = l.appendChunk(batch, c), true
+		l.tracer.wrote(c, len(batch)-before)
 	}
 	if l.outbox.Ask() || l.owed == ask {
 		batch, needed = appendHeader(batch, ask, uint32(received)), true

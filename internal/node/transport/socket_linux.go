@@ -46,6 +46,7 @@ func stateOf(conn net.Conn) (s tcpState) {
 		_ = raw.Control(func(fd uintptr) { // a closed socket has nothing in flight
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				s = tcpState{inFlight: info.Unacked > 0, unsent: info.Notsent_bytes > 0, backingOff: info.Retransmits > 0}
+				s.resent = info.Total_retrans
 				s.roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 			}
 		})

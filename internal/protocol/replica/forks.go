@@ -59,7 +59,7 @@ func (w *forkWatch) step() {
 	}
 	o, p := w.queue[0].o, w.self.pool()
 	w.queue, w.looking = slices.Delete(w.queue, 0, 1), true
-	w.out.Jobs = append(w.out.Jobs, func() (func(), time.Duration) {
+	w.out.start(Upkeep, func() (func(), time.Duration) {
 		forked := contradicts(p, w.ledger, o)
 		return func() {
 			w.looking = false

@@ -20,7 +20,7 @@ type Output struct {
 	Append []machine.Entry
 	Newest *machine.Record // the last in Append, which must not be modified
 	Repair []machine.Entry
-	Jobs   []machine.Job
+	Jobs   []Job
 	Read   uint64 // reads with tickets up to this may be served
 	// Unvouched is a ticket up to which reads have passed the replicas' probe, but too few agents have been heard to say what is newest.
 	Unvouched uint64
@@ -28,6 +28,34 @@ type Output struct {
 	Noticed uint64
 
 	interval uint64 // the open one, which an event is about unless it names another
+}
+
+// A Job is a machine.Job, and what it is for.
+type Job struct {
+	Task Task
+	Run  machine.Job
+}
+
+// RunNow is that of machine.Job.
+func (j Job) RunNow() { j.Run.RunNow() }
+
+// A Task names a kind of job, for those who time a replica.
+type Task string
+
+const (
+	Solving   Task = "solve"     // the leader's update
+	Drafting  Task = "dispatch"  // making one, as the leader or beside it
+	Checking  Task = "check"     // of the leader's round
+	Screening Task = "screening" // ahead of a dispatch
+	Surveying Task = "survey"    // of a new skeleton
+	Trying    Task = "trial"     // no round waits for this
+	Upkeep    Task = "upkeep"    // nor for this, which is of the ledger and the vaults
+)
+
+func (out *Output) start(task Task, jobs ...machine.Job) {
+	for _, job := range jobs {
+		out.Jobs = append(out.Jobs, Job{task, job})
+	}
 }
 
 func (out *Output) event(e machine.Event) {

@@ -113,7 +113,7 @@ func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 	for _, movesOn := range []bool{false, true} {
 		k, taken := newKit(), false
 		w := k.worker()
-		w.run(func(*coordinator.Solver) func() { return func() { taken = true } }, nil)
+		w.run(Solving, func(*coordinator.Solver) func() { return func() { taken = true } }, nil)
 		k.clock.Running += 2 * limits.LongJob
 		if !w.longBusy() {
 			t.Error("the job does not hold the solver")
@@ -145,7 +145,7 @@ func TestAPanicInAWitnesssCheckIsARejection(t *testing.T) {
 func TestAPanicInASolveStopsNoReplica(t *testing.T) {
 	k := newKit()
 	l := &leader{self: k.self, it: k.it, turns: k.self.turns, worker: k.worker(), solving: true}
-	l.whileLeading(func(*coordinator.Solver) func() { panic("an index is out of range") })
+	l.whileLeading(Solving, func(*coordinator.Solver) func() { panic("an index is out of range") })
 	if k.out.Jobs[0].RunNow(); l.solving || l.obstacle == "" || l.worker.busy {
 		t.Errorf("the leader is still solving: %t, and its obstacle is %q", l.solving, l.obstacle)
 	}

@@ -70,8 +70,8 @@ func (r *Replica) noteOutput(out *Output) {
 		r.stir()
 	}
 	for i, job := range out.Jobs {
-		out.Jobs[i] = func() (func(), time.Duration) {
-			done, work := job()
+		out.Jobs[i].Run = func() (func(), time.Duration) {
+			done, work := job.Run()
 			return func() { r.stir(); done() }, work
 		}
 	}

@@ -202,7 +202,7 @@ func (s *surveyor) study() {
 	if !ok {
 		return
 	}
-	s.worker.runAside(func(solver *coordinator.Solver) func() {
+	s.worker.runAside(Surveying, func(solver *coordinator.Solver) func() {
 		ready := solver.Study(p.Inputs)
 		return func() {
 			if ready {
