@@ -59,7 +59,9 @@ func (r *report) add(j *job, o outcome) {
 	if o.err != nil {
 		r.say("FAILED %s", describe(j, o))
 	} else if j.shown && o.output != "" {
-		r.say("ok %s\n%s", j.title(), excerpt(o.output))
+		r.say("ok %s\n%s", describeRun(j, o), excerpt(o.output))
+	} else if j.deadlines != nil || o.took > time.Minute {
+		r.say("ok %s", describeRun(j, o))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -86,16 +88,21 @@ func (r *report) disturbed(j *job, o outcome) {
 	}
 }
 
-func describe(j *job, o outcome) string {
-	heading := fmt.Sprintf("%s, after %.0f s", j.title(), o.took.Seconds())
+func describeRun(j *job, o outcome) string {
+	withheld := ""
 	if j.deadlines != nil {
-		heading += fmt.Sprintf(", with up to %.0f%% of its cores withheld", 100*o.withheld)
+		withheld = fmt.Sprintf(", up to %.0f%% withheld", 100*o.withheld)
 	}
+	return fmt.Sprintf("%s (%.0f s, %.0f s of processor time%s)", j.title(), o.took.Seconds(), o.processor.Seconds(), withheld)
+}
+
+func describe(j *job, o outcome) string {
 	output := o.output
 	if j.tests != nil {
 		output = withoutPasses(output)
 	}
-	return fmt.Sprintf("%s: %v\n%s\n  log:    %s\n  repeat: %s", heading, o.err, excerpt(output), o.log, repeatFailed(j, o.output))
+	return fmt.Sprintf("%s: %v\n%s\n  log:    %s\n  repeat: %s",
+		describeRun(j, o), o.err, excerpt(output), o.log, repeatFailed(j, o.output))
 }
 
 // excerpt indents a text, and leaves out the middle of a long one.

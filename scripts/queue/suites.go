@@ -37,7 +37,7 @@ const racedSimulations = "Script|Calm|MixedFaults|RandomAttacks"
 
 // campaigns are the simulator's tests that are played with many more seeds than usual.
 var campaigns = []campaign{
-	{tests: "Mixed|RandomAttacks|SavingRacesRefusing|NoOneParty|RiggedBids", seeds: 1000, seedsEach: 5},
+	{tests: "Mixed|RandomAttacks|SavingRacesRefusing|NoOneParty|RiggedBids", seeds: 1000, seedsEach: 10},
 	{tests: "FuzzingMember|AllReplicas|SeedReplays|RefuseByThemselves|MakesAWholeDiskLose", seeds: 100, seedsEach: 20},
 	{tests: "AThiefOf", seeds: 300, seedsEach: 30},
 }
