@@ -20,6 +20,7 @@ var (
 	only     = flag.String("only", "", "run only the jobs whose names match this `pattern`, and what they need")
 	list     = flag.Bool("list", false, "compile the tests and name the jobs, but run none")
 	named    = flag.Bool("steps", false, "only name the steps that the arguments choose")
+	scratch  = flag.String("scratch", "", "the `folder` for test programs and results, which take some GB")
 	patience = flag.Duration("patience", 50*time.Minute, "after so long, neither wait for a quiet host nor play again")
 )
 
@@ -55,7 +56,7 @@ func run(args []string) (failed bool, err error) {
 	if p.packages, err = listPackages(p.patterns); err != nil {
 		return false, err
 	}
-	if p.work, err = os.MkdirTemp("", "tieline-ci-"); err != nil {
+	if p.work, err = os.MkdirTemp(*scratch, "tieline-ci-"); err != nil {
 		return false, err
 	}
 	defer os.RemoveAll(p.work)
