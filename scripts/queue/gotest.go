@@ -19,11 +19,8 @@ type pkg struct {
 	hasLongTests bool   // or may have
 }
 
-// listPackages finds the packages that match the patterns, or all if there are none.
+// listPackages finds the packages that match the patterns.
 func listPackages(patterns []string) (packages []pkg, err error) {
-	if patterns == nil {
-		patterns = []string{"./..."}
-	}
 	cmd := exec.Command("go", slices.Concat([]string{"list", "-e", "-test", "-json"}, patterns)...)
 	cmd.Stderr = os.Stderr
 	listing, err := cmd.Output()

@@ -7,6 +7,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -17,7 +18,7 @@ import (
 )
 
 var (
-	only     = flag.String("only", "", "run only the jobs whose names match this `pattern`, and what they need")
+	only     = flag.String("only", "", "run only the jobs whose names match this `pattern`, and those that compile")
 	list     = flag.Bool("list", false, "compile the tests and name the jobs, but run none")
 	named    = flag.Bool("steps", false, "only name the steps that the arguments choose")
 	scratch  = flag.String("scratch", "", "the `folder` for test programs and results, which take some GB")
@@ -53,8 +54,12 @@ func run(args []string) (failed bool, err error) {
 		fmt.Println(strings.Join(p.steps, " "))
 		return false, nil
 	}
-	if p.packages, err = listPackages(p.patterns); err != nil {
+	if p.packages, err = listPackages(p.scope()); err != nil {
 		return false, err
+	}
+	hasSimulator := slices.ContainsFunc(p.packages, func(p pkg) bool { return p.dir == simulator })
+	if !hasSimulator && (p.has("simulator") || p.has("sweep")) {
+		return false, fmt.Errorf("the steps simulator and sweep need the package %s", simulator)
 	}
 	if p.work, err = os.MkdirTemp(*scratch, "tieline-ci-"); err != nil {
 		return false, err
@@ -70,7 +75,10 @@ func run(args []string) (failed bool, err error) {
 	r.say("The queue is empty. The quiet stage has %d jobs.", len(q.waiting))
 	q.drain(cores, true)
 	q.times.write()
-	return r.finish(), nil
+	if failed = r.finish(); !failed && q.matched == 0 {
+		return false, errors.New("the arguments choose no job")
+	}
+	return failed, nil
 }
 
 // choose takes the names of steps and the patterns of packages.

@@ -46,9 +46,21 @@ type plan struct {
 
 func (p *plan) has(step string) bool { return slices.Contains(p.steps, step) }
 
-// jobs returns the job that leads to all others. It compiles the tree once, or each of them would do so at the same time.
+func (p *plan) scope() []string {
+	if p.patterns == nil {
+		return []string{"./..."}
+	}
+	return p.patterns
+}
+
+// precompile is the command that fills Go's cache, or each job would compile the same at once. It links nothing.
+func (p *plan) precompile(flags ...string) []string {
+	return slices.Concat([]string{"go", "list", "-export", "-f", `{{""}}`}, flags, p.scope())
+}
+
+// jobs returns the job that leads to all others.
 func (p *plan) jobs() []*job {
-	build := &job{step: "build", cores: p.cores, args: []string{"go", "build", "./..."}}
+	build := &job{step: "build", cores: p.cores, args: p.precompile(), repeat: "go build ./..."}
 	build.then = func(string, bool) (jobs []*job, _ error) {
 		for _, s := range steps {
 			if s.jobs == nil || !p.has(s.name) {

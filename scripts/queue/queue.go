@@ -20,20 +20,28 @@ type queue struct {
 	lastChance time.Time // for waiting, and for another play
 
 	waiting []*job
+	matched int // jobs that were chosen
+}
+
+// choose applies -only and -list to the jobs that another has prepared.
+func (q *queue) choose(jobs []*job) (chosen []*job) {
+	for _, j := range jobs {
+		if j.then == nil {
+			if !q.chosen.MatchString(j.title()) {
+				continue
+			}
+			if q.matched++; q.listOnly {
+				q.report.say("%s", j.title())
+				continue
+			}
+		}
+		chosen = append(chosen, j)
+	}
+	return chosen
 }
 
 func (q *queue) add(jobs []*job) {
-	for _, j := range jobs {
-		switch {
-		case j.then != nil:
-			q.waiting = append(q.waiting, j)
-		case !q.chosen.MatchString(j.title()):
-		case q.listOnly:
-			q.report.say("%s: %s", j.title(), j.command())
-		default:
-			q.waiting = append(q.waiting, j)
-		}
-	}
+	q.waiting = append(q.waiting, jobs...)
 	slices.SortStableFunc(q.waiting, func(a, b *job) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.cores, a.cores), cmp.Compare(q.times.of(b), q.times.of(a)))
 	})
@@ -75,6 +83,9 @@ func (q *queue) drain(cores []int, quiet bool) {
 			delete(running, e.job)
 			free = slices.Sorted(slices.Values(append(free, e.cores...)))
 			q.times[e.job.title()] = e.took.Seconds()
+			if e.job.then != nil {
+				e.further = q.choose(e.further)
+			}
 			q.add(e.further)
 		}
 	}

@@ -78,8 +78,8 @@ func (p *plan) suites() (jobs []*job) {
 	if withRace == nil {
 		return jobs
 	}
-	return append(jobs, &job{ // or each would compile it all
-		step: "build", name: "-race", rank: lengthy, cores: 4, args: []string{"go", "build", "-race", "./..."},
+	return append(jobs, &job{
+		step: "build", name: "-race", rank: lengthy, cores: 4, args: p.precompile("-race"), repeat: "go build -race ./...",
 		then: func(string, bool) ([]*job, error) { return withRace, nil },
 	})
 }
@@ -176,7 +176,7 @@ func seedJobs(prog program) (jobs []*job, all error) {
 func sweepJobs(prog program) (jobs []*job) {
 	for part := 1; part <= sweepParts; part++ {
 		for _, method := range methods[simulator] {
-			b := batch{step: "sweep", rank: raced, long: "1", threads: 2, size: 1}
+			b := batch{step: "sweep", rank: bulk, long: "1", threads: 2, size: 1}
 			b.flags = fmt.Sprintf("%s -sweep -part %d/%d", method, part, sweepParts)
 			jobs = append(jobs, b.deal(prog, []string{"TestHunt"})...)
 		}
