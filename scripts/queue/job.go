@@ -78,12 +78,11 @@ func (j *job) run(cores []int, log string, moreEnv ...string) (o outcome) {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, file, file
 	cmd.Env = slices.Concat(cmd.Environ(), j.env, moreEnv)
-	began := time.Now()
+	began, samples := time.Now(), []sample{sampleCores(cores)}
 	if o.err = cmd.Start(); o.err != nil {
 		return o
 	}
-	var samples []sample
-	samples, o.err = watch(cmd, cores)
+	samples, o.err = watch(cmd, cores, samples)
 	o.took = time.Since(began)
 	if cmd.ProcessState != nil {
 		o.processor = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
@@ -100,13 +99,12 @@ func (j *job) run(cores []int, log string, moreEnv ...string) (o outcome) {
 	return o
 }
 
-// watch waits for a command, and samples its cores once a second. A ticker drops the ticks of a stopped process.
-func watch(cmd *exec.Cmd, cores []int) ([]sample, error) {
+// watch waits for a command, and adds a sample of its cores each second. A ticker drops the ticks of a stopped process.
+func watch(cmd *exec.Cmd, cores []int, samples []sample) ([]sample, error) {
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait() }()
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	samples := []sample{sampleCores(cores)}
 	for granted := 0.0; granted < hangsAfter.Seconds(); {
 		select {
 		case err := <-ended:
