@@ -1,4 +1,4 @@
-"""A verifier of pools, dispatches, refusals, notices, headers and proofs of formats 3 and 4, written from docs/formats.md."""
+"""A verifier of pools, dispatches, refusals, notices, headers and proofs of formats 3 to 5, written from docs/formats.md."""
 import base64
 import math
 import struct
@@ -196,7 +196,7 @@ class Pool:
 
     def __init__(self, file):
         f = file["founding"]
-        need(f["format"] in (3, 4), "the pool was not founded in format 3 or 4")
+        need(f["format"] in (3, 4, 5), "the pool was not founded in format 3, 4 or 5")
         name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member),
                       encode_stand_ins(f))
         now = self.founding = Roster(1, f["format"], f["settings"], {m["party"]: m for m in f["members"]}, stand_ins=f.get("stand_ins", []))

@@ -22,7 +22,7 @@ type encoded struct {
 }
 
 func (c *Client) encoded(ctx context.Context, interval uint64) (encoded, error) {
-	if c.pool.Load().Current().IsPast() || interval == 0 { // the replicas of an older format serve only documents
+	if c.pool.Load().Current().IsFormat1or2() || interval == 0 { // the replicas of those formats serve only documents
 		o, err := c.Committed(ctx, interval)
 		if err != nil {
 			return encoded{}, err

@@ -35,7 +35,7 @@ func TestEveryReaderTakesAPairThatTwoUnguardedRegionsLeaveOverloaded(t *testing.
 		for _, i := range []int{4, 5} {
 			parts[i].Outputs = before[i].Outputs
 			parts[i].Listing = model.Listing{Sums: []model.BindingSum{{Branch: 5, Contingency: 6, OverMW: float64(i)}}}
-			parts[i].Listing.Unguarded = true
+			parts[i] = parts[i].AsFormat3or4(true)
 		}
 	}, 5, 6)
 	data := must(document.WriteOutcome(p.Pool, o))

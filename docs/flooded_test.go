@@ -10,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/publish/document"
 )
 
-func TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch(t *testing.T) {
+func TestThePythonVerifierTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch(t *testing.T) {
 	need(t, "python3")
 	const lister = 4
 	for _, owner := range []int{lister, lister + 1} {
@@ -23,7 +23,7 @@ func TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch(t *
 		data := must(document.WriteOutcome(p.Pool, o))
 		_, inGo := document.ReadOutcome(p.Pool, data)
 		out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data)
-		if (inGo == nil) != (owner == lister) || (inPython == nil) != (owner == lister) {
+		if inGo != nil || (inPython == nil) != (owner == lister) {
 			t.Errorf("on a line of region %d: %v; %s", 1+owner, inGo, out)
 		}
 	}
@@ -42,7 +42,7 @@ func TestEveryReaderTakesOverloadsWithAndWithoutAPriceOnOneBranch(t *testing.T) 
 			sums = append(sums, model.BindingSum{Branch: line(lister), Contingency: line(k), Shadow: roster.Settings.Market.ContingencyPriceCap / 2})
 		}
 		sums[unpriced].Shadow, sums[unpriced].OverMW = 0, 9
-		sums[slices.IndexFunc(sums, func(s model.BindingSum) bool { return !s.Unguarded() })].OverMW = 4
+		sums[slices.IndexFunc(sums, func(s model.BindingSum) bool { return s.Shadow != 0 })].OverMW = 4
 		data := must(document.WriteOutcome(p.Pool, p.SaveAltered(func(parts []dispatch.Part) { parts[lister].Listing.Sums = sums })))
 		_, inGo := document.ReadOutcome(p.Pool, data)
 		if out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data); inGo != nil || inPython != nil {
@@ -51,10 +51,16 @@ func TestEveryReaderTakesOverloadsWithAndWithoutAPriceOnOneBranch(t *testing.T) 
 	}
 }
 
-func TestNoReaderTakesALimitThatWasLetGoUnderFormat4(t *testing.T) {
-	for _, unguarded := range []bool{true, false} {
-		p := pooltest.New(4, 3)
-		p.SaveSecure()
-		readByBoth(t, p, p.SaveLettingGo(unguarded), "is unguarded, or")
+func TestNoReaderTakesAPairWithNoPriceToday(t *testing.T) {
+	p := pooltest.New(4, 3)
+	p.SaveSecure()
+	lines := p.Pool.Current().Agents[3].Territory.Lines
+	o := p.SaveAltered(func(parts []dispatch.Part) {
+		parts[3].Listing = model.Listing{Sums: []model.BindingSum{{Branch: lines[0], Contingency: lines[1], OverMW: 3}}}
+	}, 4)
+	data := must(document.WriteOutcome(p.Pool, o))
+	_, inGo := document.ReadOutcome(p.Pool, data)
+	if out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data); inGo == nil || inPython == nil {
+		t.Errorf("%v; %s", inGo, out)
 	}
 }

@@ -133,7 +133,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestTheVectorsStillVerify(t *testing.T) {
-	for _, dir := range []string{"vectors", "testdata/vectors-3"} {
+	for _, dir := range []string{"vectors", "../internal/past/testdata/vectors-3", "../internal/past/testdata/vectors-4"} {
 		t.Run(dir, func(t *testing.T) { verifyVectors(t, dir) })
 	}
 	if want := steps(); string(block("steps").FindSubmatch(page())[1]) != want {
@@ -304,7 +304,6 @@ func TestThePythonExampleAgrees(t *testing.T) {
 		"differ on their exchange": func(parts []dispatch.Part) { parts[0].Exchanges[0].PaymentPerH++ },
 		"revenue is wrong":         func(parts []dispatch.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
 		"more branches watched":    func(parts []dispatch.Part) { parts[1].Outputs.Watched = 1 },
-		"and yet is unguarded":     func(parts []dispatch.Part) { parts[1].Listing.Unguarded = true },
 		"does not meet load":       func(parts []dispatch.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
 		p := pooltest.New(4, 2)

@@ -14,7 +14,7 @@ import (
 
 func TestThePythonVerifierStillTakesTheVectorsOfOlderFormats(t *testing.T) {
 	need(t, "python3")
-	files := must(filepath.Glob("../internal/past/testdata/vectors-*/dispatch-[28].json"))
+	files := must(filepath.Glob("../internal/past/testdata/vectors-[12]/dispatch-[28].json"))
 	if len(files) != 4 {
 		t.Fatal("the older vectors have moved:", files)
 	}
@@ -31,10 +31,14 @@ func TestThePythonVerifierStillTakesTheVectorsOfOlderFormats(t *testing.T) {
 	}
 }
 
-func TestThePythonVerifierStillTakesTheVectorsOfFormat3(t *testing.T) {
+func TestThePythonVerifierStillTakesTheVectorsOfFormats3And4(t *testing.T) {
 	need(t, "python3")
-	p := must(pool.Parse(must(os.ReadFile("testdata/vectors-3/pool.json"))))
-	for _, file := range must(filepath.Glob("testdata/vectors-3/dispatch-*.json")) {
+	files := must(filepath.Glob("../internal/past/testdata/vectors-[34]/dispatch-[6-9].json"))
+	if len(files) != 8 {
+		t.Fatal("the older vectors have moved:", files)
+	}
+	for _, file := range files {
+		p := must(pool.Parse(must(os.ReadFile(filepath.Join(filepath.Dir(file), "pool.json")))))
 		if out, err := verifyInPython(t, p.Marshal(), p.Fingerprint(), must(os.ReadFile(file))); err != nil {
 			t.Errorf("%s: %s", file, out)
 		}

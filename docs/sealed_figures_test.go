@@ -66,7 +66,8 @@ func TestEveryReaderLetsAnUnguardedRegionCountWhatIsUnchecked(t *testing.T) {
 	p := pooltest.New(4, 3).InFormat(3)
 	p.SaveSecure()
 	readByBoth(t, p, p.SaveAltered(func(parts []dispatch.Part) {
-		parts[3].Listing, parts[3].Outputs.Watched = model.Listing{Count: contingency.Count{Singular: 2, Unguarded: true}}, 0
+		parts[3].Listing, parts[3].Outputs.Watched = model.Listing{Count: contingency.Count{Singular: 2}}, 0
+		parts[3] = parts[3].AsFormat3or4(true)
 	}, 4), "")
 }
 

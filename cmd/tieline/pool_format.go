@@ -27,7 +27,7 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 	// parties that are not ready. Give the first when no replica runs, and the second when the operators have agreed
 	// to go on without that party. See journal/decisions/upgrades.md.
 	f.BoolVar(&s.offline, "offline", false, offline)
-	f.StringSliceVar(&s.despite, "despite", nil, "switch the format though this `party` is undispatched, or does not say that it is ready; may be repeated")
+	f.StringSliceVar(&s.despite, "despite", nil, "switch the format though this `party` does not say that it is ready; may be repeated")
 	s.remote.addRemote(f)
 }
 
@@ -37,7 +37,7 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 // Each operator asks before it consents, because a consent cannot be taken back: whoever has
 // collected enough of them can make the switch at any time, ready or not.
 func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment, own pool.Party) error {
-	if a.Format == 0 || a.ClosesLedger() || s.offline {
+	if a.Format == 0 || a.RetiresRules() || s.offline {
 		return nil
 	}
 	var despite []pool.Party
@@ -66,14 +66,7 @@ func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment
 		return fmt.Errorf("a switch of format takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
 			roster.Majority(), errors.Join(failures...))
 	}
-	if err := admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite); err != nil {
-		return err
-	}
-	now, err := c.InForce(ctx)
-	if err != nil || now.Dispatch == nil {
-		return err
-	}
-	return admin.CheckNoneUndispatched(p.Current(), now.Dispatch.Undispatched, despite)
+	return admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite)
 }
 
 // printPrograms says who runs which version, by one replica's account.

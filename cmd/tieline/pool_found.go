@@ -98,8 +98,8 @@ that replaces another never does: it learns the history from the others.`,
 				command = "coordinator"
 			}
 			report.Say("\nIt holds your enrolment as %s. Run it with: tieline %s %s", party.Config.Party, command, args[0])
-			if p.Closing() != nil {
-				report.Say("If it last ran in format 1 or 2, first run: tieline upgrade %s", args[0])
+			if p.Founding.Format < pool.OldestLiveFormat {
+				report.Say("If it last ran with an older program, first run: tieline upgrade %s", args[0])
 			}
 			return report.print(cmd, admin.FactsOf(p))
 		},

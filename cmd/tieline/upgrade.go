@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,31 +13,51 @@ import (
 )
 
 func upgradeCommand() *cobra.Command {
-	var poolFile string
+	var o upgrade.Options
+	var out outFile
 	cmd := &cobra.Command{
-		Use:   "upgrade DIR [--pool pool.json]",
-		Short: "Convert a stopped party's folder from format 1 or 2",
-		Long: `Convert a party's folder, once the operators have switched the pool to format 3:
-see "Upgrading to format 3" in docs/procedures.md. Ledgers, proofs, keys and inputs are
+		Use:   "upgrade DIR [--pool pool.json] [--dry-run [--out FILE]]",
+		Short: "Convert a party's folder from an older format",
+		Long: `Convert a stopped party's folder, once the operators have switched the pool to format 5:
+see "Upgrading to format 5" in docs/procedures.md. Ledgers, proofs, keys and inputs are
 all kept. It is safe to repeat, and must be repeated if it is cut short.
 
+--dry-run says all that the conversion would, and changes nothing, so the old program may
+be running. With --out it also writes an agent's new enrolment, for the clerk alone.
+
 Given a whole pool's folder from 'tieline pool init', it makes the switch too.`,
-		Example: `  tieline upgrade north --pool pool.json
+		Example: `  tieline upgrade north --dry-run --out north.enrolment
+  tieline upgrade north --pool pool.json
   tieline upgrade westmark`,
 		Args: exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			notes, err := upgrade.Dir(args[0], poolFile)
+			if o.Enrolment = out.path; out.path != "" {
+				if !o.DryRun {
+					return errors.New("the enrolment comes before the switch, so --out needs --dry-run")
+				}
+				if err := out.check(); err != nil {
+					return err
+				}
+			}
+			notes, err := upgrade.Dir(args[0], o)
 			if err != nil {
 				return err
 			}
-			for _, note := range notes {
-				fmt.Fprintln(cmd.OutOrStdout(), note)
+			switch {
+			case !o.DryRun:
+				notes = append(notes, args[0]+" is ready to be started with this program.")
+			case out.path != "":
+				notes = append(notes, fmt.Sprintf("%s can be converted, and has not been changed. Send %s to the clerk.", args[0], out.path))
+			default:
+				notes = append(notes, args[0]+" can be converted, and has not been changed.")
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is ready to be started with this program.\n", args[0])
+			fmt.Fprintln(cmd.OutOrStdout(), strings.Join(notes, "\n"))
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&poolFile, "pool", "", "the pool.json `file` that has the switch (default: DIR's own)")
+	cmd.Flags().StringVar(&o.PoolFile, "pool", "", "the pool.json `file` that has the switch (default: DIR's own)")
+	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "change nothing")
+	out.addFlags(cmd.Flags())
 	return cmd
 }
 
@@ -43,10 +65,13 @@ func poolSummariseCommand() *cobra.Command {
 	var out outFile
 	cmd := &cobra.Command{
 		Use:   "summarise DIR --out FILE",
-		Short: "Summarise a stopped replica's ledger, for the switch to format 3",
-		Long: `Write every outcome in a replica's ledger to a file, with its signatures and without
-its figures. The switch to format 3 is drafted from such files, and checked against
-them. The file holds nothing private.`,
+		Short: "Summarise a replica's ledger, for the switch to format 5",
+		Long: `Write down what the switch to format 5 needs of a replica: whom it holds a proof against,
+and who is undispatched. The switch is drafted from such files, and checked against them.
+The file holds nothing private.
+
+A replica of format 1 or 2 must be stopped. Its file also has every outcome in its ledger,
+with the signatures and without the figures.`,
 		Example: `  tieline pool summarise site-1 --out site-1.ledger`,
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -61,8 +86,10 @@ them. The file holds nothing private.`,
 			if err := summary.Write(out.path); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The ledger ends at interval %d. Send %s to every operator.\n",
-				summary.Last(), out.path)
+			if last := summary.Last(); last > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "The ledger ends at interval %d. ", last)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Send %s to every operator.\n", out.path)
 			return nil
 		},
 	}

@@ -35,11 +35,11 @@ Give a file of 'tieline export inputs' together with the dispatch of its interva
 
 A notice verifies only until the replicas' keys change: the refusal that follows it
 is the lasting record. Before format 3 the replicas could sign a refusal alone. Unless
-pool.json has the step to format 3, give such a file with the dispatches on either side.
+pool.json has the switch from format 1 or 2, give such a file with the dispatches on either side.
 A dispatch and a file that gives its interval another outcome are both rejected.
 
-Of a miscomputation or a contradiction from format 1 or 2, only the signature is checked.
-Once pool.json has the switch to format 3, that must list the accused's key as convicted.`,
+Of a miscomputation or a contradiction from formats 1 to 4, only the signature is checked.
+Once pool.json has the switch to format 5, that must list the accused's key as convicted.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
   curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
 		Args: atLeastArgs(1),
@@ -321,8 +321,8 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 
 func (v *verdict) uncheckedProof(p *pool.Pool, proof *signed.Proof) error {
 	unlisted := proof.Verify(p)
-	if unlisted != nil && p.Closing() != nil {
-		return fmt.Errorf("the switch to format 3 does not list that key as convicted, and %w", unlisted)
+	if unlisted != nil && !p.Newest().IsPast() {
+		return fmt.Errorf("the switch of format does not list that key as convicted, and %w", unlisted)
 	}
 	hash, _, _ := proof.When()
 	roster, _ := p.Roster(hash) // its signature has been checked under that
@@ -330,7 +330,7 @@ func (v *verdict) uncheckedProof(p *pool.Pool, proof *signed.Proof) error {
 	v.say("an old proof against %s (%s), whose signature is genuine and whose figures are NOT CHECKED", v.Party, v.Offence)
 	v.say("  %s", v.Contrast.Finding)
 	if unlisted == nil {
-		v.say("  The switch to format 3 lists that key as convicted.")
+		v.say("  The switch of format lists that key as convicted.")
 	} else {
 		v.say("  Nothing in pool.json bears that out, and anyone can make such a file of an honest party's signature.")
 	}

@@ -157,7 +157,11 @@ func (n *agentNode) notePassed(s agent.Status) {
 			saved.Version, saved.Offers = roster.Version, roster.Settings.Offers
 		}
 	}
-	n.inputs.NoteFormat(p.Current().Format)
+	if s.Decision != nil {
+		if roster, err := p.Roster(s.Decision.Latest.Voters); err == nil {
+			n.inputs.NoteFormat(roster.Format)
+		}
+	}
 	n.inputs.NoteLeaving(p.Newest().Member(n.self) == nil)
 	n.inputs.Passed(s.Committed, saved)
 }

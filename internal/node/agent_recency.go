@@ -66,10 +66,9 @@ func (n *agentNode) answerRecency() {
 }
 
 // confirmedState is Behind unless the replicas show that it has every outcome from before the call.
-// Those of format 3 cannot be asked.
 func (n *agentNode) confirmedState(ctx context.Context) *operator.State {
 	s := n.state()
-	if s.Behind || !s.Rejoined || s.Roster.Format < 4 {
+	if s.Behind || !s.Rejoined {
 		return s
 	}
 	select {

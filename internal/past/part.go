@@ -6,11 +6,13 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/past/coding"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Part is what a dispatch says of one region. An absent region repeats its last quantities, and has no prices.
+// A Part is what a dispatch of format 1 or 2 says of one region. An absent region repeats its last quantities, and has no prices.
 type Part struct {
 	Region     int
 	Covered    uint64 // the interval in which the region computed these outputs; 0 if it is undispatched
@@ -55,28 +57,45 @@ type Exchange struct {
 	PaymentPerH float64 `json:"payment"`
 }
 
+// An AnyPart is a [Part] or a [Part3].
+type AnyPart interface {
+	wire.Value
+	// Leaf is the part's hash in the tree whose root the head holds. It covers every field.
+	Leaf() merkle.Hash
+	// Suits reports whether the part is of a roster's format. The same bytes could mean other figures in another.
+	Suits(*pool.Roster) bool
+	place() (region int, covered uint64)
+}
+
+// Suits implements AnyPart.
+func (p *Part) Suits(r *pool.Roster) bool { return r.IsFormat1or2() }
+
+func (p *Part) place() (region int, covered uint64) { return p.Region, p.Covered }
+
 // CheckParts sees that these are the parts of a dispatch, given its roster and what its head says.
-func CheckParts(r *pool.Roster, interval uint64, absent []int, root pool.Hash, parts []*Part) error {
+func CheckParts(r *pool.Roster, interval uint64, absent []int, root pool.Hash, parts []AnyPart) error {
 	if len(parts) != len(r.Agents) {
 		return fmt.Errorf("the dispatch has %d regions, and the pool %d", len(parts), len(r.Agents))
 	}
-	leaves := make([]merkle.Hash, len(parts))
 	for i, p := range parts {
-		if p == nil || p.Region != r.Region(i) {
+		if p == nil || !p.Suits(r) {
 			return fmt.Errorf("region %d has no part of format %d in its place", r.Region(i), r.Format)
 		}
-		if _, isAbsent := slices.BinarySearch(absent, p.Region); isAbsent != (p.Covered < interval) {
-			return fmt.Errorf("region %d's part and the head differ on whether it is absent", p.Region)
+		region, covered := p.place()
+		if region != r.Region(i) {
+			return fmt.Errorf("region %d has no part of format %d in its place", r.Region(i), r.Format)
 		}
-		leaves[i] = p.Leaf()
+		if _, isAbsent := slices.BinarySearch(absent, region); isAbsent != (covered < interval) {
+			return fmt.Errorf("region %d's part and the head differ on whether it is absent", region)
+		}
 	}
-	if merkle.New(leaves).Root() != root {
+	if merkle.New(parallel.Map(len(parts), func(i int) merkle.Hash { return parts[i].Leaf() })).Root() != root {
 		return errors.New("the outputs and prices are not those that the digest covers")
 	}
 	return nil
 }
 
-// Leaf is the part's hash in the tree whose root the head holds. It covers every field.
+// Leaf implements AnyPart.
 func (p *Part) Leaf() merkle.Hash {
 	prices := func(c *wire.Coder) {
 		p.codePrices(c)
@@ -111,7 +130,7 @@ func (p *Part) Leaf() merkle.Hash {
 func (p *Part) Code(c *wire.Coder) {
 	const startsMark = 1 << 63
 	codeStarts := func() { codeEntries(c, &p.Starts, codeMillionths) }
-	if codeRare(c, &p.Region, startsMark, len(p.Starts) > 0, codeStarts) && len(p.Starts) == 0 {
+	if coding.Rare(c, &p.Region, startsMark, len(p.Starts) > 0, codeStarts) && len(p.Starts) == 0 {
 		c.Fail("a zero is written out in full")
 	}
 	p.codeDates(c)
@@ -140,8 +159,8 @@ func (p *Part) codeQuantities(c *wire.Coder) {
 
 func (p *Part) codePrices(c *wire.Coder) {
 	var before int64 // each price is given less the one before
-	codeEntries(c, &p.Prices, func(c *wire.Coder, lmp *float64) { before = codeSteps(c, lmp, millionths, before) })
-	codeEntries(c, &p.Constraints, codeShadow)
+	codeEntries(c, &p.Prices, func(c *wire.Coder, lmp *float64) { before = coding.Millionths(c, lmp, before) })
+	codeEntries(c, &p.Constraints, coding.Shadow)
 	c.Float(&p.LoadPaymentPerH)
 	c.Float(&p.GenRevenuePerH)
 }
@@ -152,20 +171,20 @@ func (p *Part) codeOverloads(c *wire.Coder) {
 }
 
 func (p *Part) codeListing(c *wire.Coder) {
-	wire.Each(c, &p.Sums, maxEntries, func(c *wire.Coder, s *Sum) {
+	wire.Each(c, &p.Sums, coding.MaxEntries, func(c *wire.Coder, s *Sum) {
 		wire.Uint(c, &s.Branch)
 		wire.Uint(c, &s.Contingency)
 		wire.Uint(c, &s.Interface)
-		codeShadow(c, &s.Shadow)
+		coding.Shadow(c, &s.Shadow)
 		codeMillionths(c, &s.OverMW)
 	})
 	p.Count.Code(c)
 }
 
 func (n *Count) Code(c *wire.Coder) {
-	const singularMark = maxID + 1
+	const singularMark = coding.MaxID + 1
 	codeSingular := func() { wire.Uint(c, &n.Singular) }
-	if codeRare(c, &n.Checked, singularMark, n.Singular != 0, codeSingular) && n.Singular == 0 {
+	if coding.Rare(c, &n.Checked, singularMark, n.Singular != 0, codeSingular) && n.Singular == 0 {
 		c.Fail("a zero is written out in full")
 	}
 	wire.Uint(c, &n.Skipped)

@@ -23,7 +23,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The real programs of formats 1 and 2 wrote everything in testdata, and it is never written again.
+// The real programs of formats 1 to 4 wrote everything in testdata, and it is never written again.
 // journal/decisions/old-formats.md says how.
 
 func must[T any](value T, err error) T {
@@ -41,9 +41,12 @@ func archive(t *testing.T, name string) fs.FS {
 
 // eachVector visits the documents that each format published as its test vectors.
 func eachVector(t *testing.T, visit func(t *testing.T, p *pool.Pool, data []byte)) {
-	for _, dir := range []string{"testdata/vectors-1", "testdata/vectors-2"} {
+	for _, dir := range must(filepath.Glob("testdata/vectors-*")) {
 		p := must(pool.Parse(must(os.ReadFile(dir + "/pool.json"))))
 		for _, name := range must(filepath.Glob(dir + "/[^p]*.json")) {
+			if strings.Contains(name, "notice") { // it is the same in every format, and does not last
+				continue
+			}
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				visit(t, p, must(os.ReadFile(name)))
@@ -206,7 +209,7 @@ func TestTwoOldReportsConvictOnlyIfNoHonestAgentSignsBoth(t *testing.T) {
 func TestAnOldDispatchHasEachRegionInItsPlaceWhateverIsSigned(t *testing.T) {
 	r := pooltest.New(4, 2).InFormat(2).Pool.Current()
 	check := func(absent []int, regions ...int) error {
-		var parts []*past.Part
+		var parts []past.AnyPart
 		var leaves []merkle.Hash
 		for _, region := range regions {
 			part := &past.Part{Region: region, Covered: 1}
@@ -251,7 +254,7 @@ func FuzzOldEncodings(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if proof := new(past.Proof); wire.Decode(data, proof) == nil && past.UnlessUnchecked(proof.Verify(p)) == nil {
-			if again := must(must(proof.Document(p)).Proof()); !bytes.Equal(wire.Encode(again), data) {
+			if again := must(must(proof.Document(p)).Proof(p)); !bytes.Equal(wire.Encode(again), data) {
 				t.Error("a proof's document gives another proof")
 			}
 		}

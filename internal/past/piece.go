@@ -2,6 +2,7 @@ package past
 
 import (
 	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/past/coding"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -22,12 +23,12 @@ func ReadBorders(c *wire.Coder) (borders []Border) {
 		all(integer, integer, integer, integer, fixed(6*32))(c) // its leaf
 		wire.Uint(c, &b.Region)
 		all(list(integer), boundaryValues)(c)
-		wire.Each(c, &b.Ties, maxEntries, func(c *wire.Coder, id *int) {
+		wire.Each(c, &b.Ties, coding.MaxEntries, func(c *wire.Coder, id *int) {
 			wire.Uint(c, id)
 			all(integer, integer, boolean, float, mostlyZero, integer)(c)
 		})
 		boundaryLimits(c)
-		wire.Each(c, &b.Sums, maxEntries, func(c *wire.Coder, sum *[]byte) { *sum = capture(c, pricedSum) })
+		wire.Each(c, &b.Sums, coding.MaxEntries, func(c *wire.Coder, sum *[]byte) { *sum = capture(c, pricedSum) })
 		all(afterSums, optional(hash, hash), ofPart((*Part).codeExchanges))(c)
 		var path []merkle.Hash
 		wire.Path(c, &path, lastPath, 64)

@@ -11,16 +11,21 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The offences, by the byte that begins a proof. Equivocation is 1, and its proof is the same in every format.
+// The offences, by the byte that begins a proof of format 1 or 2. Equivocation is 1, and its proof is the same in every format.
 const (
 	Miscomputation = 2
 	DoubleReport   = 3
 	Contradiction  = 4
+
+	// from3 is what formats 3 and 4 add to those.
+	from3 = 3
+	// ofExcerpts begins a miscomputation of format 4 that has only what some agents were sent.
+	ofExcerpts = 8
 )
 
 // BeginsProof reports whether an encoding is that of a [Proof].
 func BeginsProof(data []byte) bool {
-	return len(data) > 0 && Miscomputation <= data[0] && data[0] <= Contradiction
+	return len(data) > 0 && Miscomputation <= data[0] && data[0] <= ofExcerpts
 }
 
 // A Proof keeps its bytes whole, and shows only what the accused party signed.
@@ -104,7 +109,7 @@ func (p *Proof) When() (roster pool.Hash, interval, round uint64) {
 }
 
 // Verify checks a double report in full. Of any other proof it checks the signature, and then
-// returns an [*UncheckedError] unless the switch to format 3 lists that key as convicted already.
+// returns an [*UncheckedError] unless a switch of format lists that key as convicted already.
 func (p *Proof) Verify(of *pool.Pool) error {
 	hash, _, _ := p.When()
 	r, err := of.Roster(hash)
@@ -115,6 +120,8 @@ func (p *Proof) Verify(of *pool.Pool) error {
 	switch {
 	case !r.IsPast():
 		return errors.New("the proof is in an older format than its roster")
+	case r.IsFormat1or2() != (p.encoding[0] <= Contradiction):
+		return errors.New("the proof is in another format than its roster")
 	case accused == nil || !p.signedBy(accused.Keys.Message):
 		return fmt.Errorf("a signature in the proof is not %s's", p.Accused())
 	case p.Offence != DoubleReport && !slices.Contains(of.ConvictedInPast(), accused.Keys.Message):
@@ -163,21 +170,28 @@ func (p *Proof) Code(c *wire.Coder) {
 }
 
 func (p *Proof) read(c *wire.Coder) {
-	rest := func() []byte { return capture(c, fixed(c.Unread())) }
+	afterBase := all(valuesAfterBase, optional(result))
 	wire.Uint(c, &p.Offence)
+	switch {
+	case p.Offence == ofExcerpts:
+		p.Offence = Miscomputation
+		integer(c) // how many there are; the first begins with its header
+	case p.Offence > Contradiction:
+		p.Offence, afterBase = p.Offence-from3, afterBase3
+	}
 	switch p.Offence {
 	case Miscomputation:
 		p.Header.Code(c)
-		rest() // the round, and the reports that it names
+		captureRest(c) // the round, and the reports that it names
 	case DoubleReport:
-		p.Reports = []Report{readReport(c), readReport(c)}
+		p.Reports = []Report{readReport(c, afterBase), readReport(c, afterBase)}
 	case Contradiction:
-		p.Reports = []Report{readReport(c)}
+		p.Reports = []Report{readReport(c, afterBase)}
 		p.equivalent = capture(c, equivalent)
 		var hasLines bool
 		c.Bool(&hasLines)
 		if hasLines {
-			p.lines = rest()
+			p.lines = captureRest(c)
 		}
 		if hasLines && len(p.lines) == 0 {
 			c.Fail("the data ends early")
@@ -187,9 +201,9 @@ func (p *Proof) read(c *wire.Coder) {
 	}
 }
 
-func readReport(c *wire.Coder) (rep Report) {
+func readReport(c *wire.Coder, afterBase shape) (rep Report) {
 	rep.Encoding = capture(c, func(c *wire.Coder) {
-		signed := capture(c, rep.readSigned)
+		signed := capture(c, all(rep.readToBase, afterBase))
 		rep.Digest = pool.Digest("report", pool.Fields(func(c *wire.Coder) { c.Fixed(signed) }))
 		rep.Signature.Code(c)
 	})
@@ -197,7 +211,7 @@ func readReport(c *wire.Coder) (rep Report) {
 	return rep
 }
 
-func (rep *Report) readSigned(c *wire.Coder) {
+func (rep *Report) readToBase(c *wire.Coder) {
 	rep.Roster.Code(c)
 	wire.Uint(c, &rep.Interval)
 	wire.Uint(c, &rep.Region)
@@ -206,7 +220,6 @@ func (rep *Report) readSigned(c *wire.Coder) {
 	rep.Answers.Code(c)
 	all(integer, integer, hash, optional(hash))(c) // when the incarnation began, and the networks that it held
 	c.Floats(&rep.BaseMW)
-	all(valuesAfterBase, optional(result))(c)
 }
 
 func (h *Header) codeSigned(c *wire.Coder) {

@@ -51,16 +51,24 @@ func (p *Proof) Document(of *pool.Pool) (*ProofDocument, error) {
 }
 
 // Proof is the reverse of [Proof.Document]. The caller must verify the proof, lay it out again, and compare.
-func (d *ProofDocument) Proof() (*Proof, error) {
+func (d *ProofDocument) Proof(of *pool.Pool) (*Proof, error) {
+	r, err := of.Roster(d.Roster)
+	if err != nil {
+		return nil, err
+	}
 	var encoding []byte
+	var added byte
+	if !r.IsFormat1or2() {
+		added = from3
+	}
 	switch {
 	case d.Offence == offences[Miscomputation]:
 		encoding = d.Evidence
 	case d.Offence == offences[DoubleReport] && len(d.Reports) == 2:
-		encoding = slices.Concat([]byte{DoubleReport}, d.Reports[0].Encoding, d.Reports[1].Encoding)
+		encoding = slices.Concat([]byte{DoubleReport + added}, d.Reports[0].Encoding, d.Reports[1].Encoding)
 	case d.Offence == offences[Contradiction] && len(d.Reports) == 1:
 		hasLines := []byte{byte(min(len(d.Lines), 1))}
-		encoding = slices.Concat([]byte{Contradiction}, d.Reports[0].Encoding, d.Equivalent, hasLines, d.Lines)
+		encoding = slices.Concat([]byte{Contradiction + added}, d.Reports[0].Encoding, d.Equivalent, hasLines, d.Lines)
 	default:
 		return nil, errors.New("it is not a proof: its offence is unknown, or it lacks the statements")
 	}

@@ -79,15 +79,16 @@ var (
 	note       = all(floats, floats, list(pairName, float, float, float))
 	count      = shape(func(c *wire.Coder) { new(Count).Code(c) })
 
-	equivalent = all(
-		// The region's number, or a mark and then a gain, that number, and perhaps the capacitors.
+	// The region's number, or a mark and then a gain, that number, and perhaps the capacitors. And then its buses.
+	boundaryBuses = all(
 		tagged(map[uint64]shape{1 << 63: all(integer, integer), 1<<63 + 1: all(integer, integer, list(byID))}),
-		list(integer), list(integer, integer, float), list(tie), // buses, links and ties
-		hash, // of its lines
+		list(integer),
 	)
+	links      = list(integer, integer, float)
+	equivalent = all(boundaryBuses, links, list(tie), hash) // that hash is of its lines
 )
 
-// A report's values.
+// The values in a report of format 1 or 2.
 var (
 	bid        = all(mostlyZero, mostlyZero, float, float, tagged(map[uint64]shape{0: list(mostlyZero)}))
 	bids       = all(optional(integer, hash, list(mostlyZero)), list(bid), list(bid))
@@ -153,3 +154,5 @@ func capture(c *wire.Coder, read shape) []byte {
 	read(c)
 	return before[:len(before)-c.Unread()]
 }
+
+func captureRest(c *wire.Coder) []byte { return capture(c, fixed(c.Unread())) }

@@ -27,9 +27,6 @@ type Security struct {
 	Kept map[[2]int]bool
 	// Listed, unless it is nil, says which branches are contingencies.
 	Listed func(branch int) bool
-	// Flooded marks the branches whose pairs may have no price if their factors are over 10. UnpricedMW must list the worst of each.
-	Flooded    map[int]bool
-	UnpricedMW map[[2]int]float64
 	// Named are guarded against as well. Busy marks the buses that none may part.
 	Named []grid.NamedContingency
 	Busy  map[int]bool
@@ -38,7 +35,7 @@ type Security struct {
 // SecurityOf returns the regions' contingencies, ratings and cap, with nothing priced.
 func SecurityOf(regions []*grid.Region) Security {
 	s := Security{RatesMW: map[int]float64{}, Cap: regions[0].ContingencyPriceCap, Listed: regions[0].Contingencies.Has,
-		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, UnpricedMW: map[[2]int]float64{}, Optional: map[int]bool{}}
+		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Optional: map[int]bool{}}
 	s.Named, s.Busy = regions[0].Contingencies.Named, BusyBuses(regions)
 	for _, b := range assemble(regions).branches {
 		s.RatesMW[b.ID] = b.EmergencyMW
@@ -70,12 +67,7 @@ func (s *Security) KeepPriced(regions []*grid.Region, covering map[int]map[[2]in
 const mostFactor = 1e3
 
 // mostGuarded is about where a loop cancels to eight digits, and so counts as leaving no power flow.
-func mostGuarded(c grid.Contingencies) float64 {
-	if c.Format3 {
-		return 1e5
-	}
-	return 1e8
-}
+const mostGuarded = 1e8
 
 // A tally counts the outages that would split an island, those that their owners can see to leave it singular, and all that do.
 type tally struct{ skipped, seenSingular, singular int }
@@ -118,10 +110,10 @@ func (s Security) eachOutage(regions []*grid.Region, do func(lost loss, rest *ne
 		if exceeds(swing*largest, mostFactor) {
 			count.singular++
 		}
-		if exceeds(factors[0], mostGuarded(regions[0].Contingencies)) {
+		if exceeds(factors[0], mostGuarded) {
 			continue
 		}
-		if exceeds(factors[owner[k.ID]], mostGuarded(regions[0].Contingencies)) {
+		if exceeds(factors[owner[k.ID]], mostGuarded) {
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
 		if err := do(loss{k.ID, []grid.Branch{k}, nil}, n, limited); err != nil {
@@ -186,7 +178,7 @@ type Pulls struct {
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
-	floods, lost := s.floods(), map[int]float64{}
+	lost := map[int]float64{}
 	pull := func(branch int, by float64) { // Kahan's sum, since hundreds of vast terms may all round the same way
 		before := pulls.shadow[branch]
 		by += lost[branch]
@@ -195,14 +187,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	}
 	count, err := s.eachOutage(regions, func(k loss, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(k.pickedUp(d.injections()))
-		magnified := s.magnified(k, n)
 		for _, b := range limited {
-			if factor := magnified[b.ID]; factor != 0 {
-				if err := floods.check(b.ID, k.ID, factor, flowMW[b.ID]); err != nil {
-					return err
-				}
-				continue
-			}
 			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
 				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
 			}
@@ -225,7 +210,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 		}
 		return nil
 	})
-	if err := cmp.Or(err, floods.allFound()); err != nil {
+	if err != nil {
 		return Pulls{}, err
 	}
 	if (count.skipped != s.Skipped || s.Singular < count.seenSingular || s.Singular > count.singular) && len(s.Optional) == 0 || priced != len(s.Shadow) {

@@ -19,10 +19,13 @@ func (p *Pool) InFormat(format int) *Pool {
 
 // Upgrade switches from a past format, with every agent's consent.
 func (p *Pool) Upgrade() *pool.Amendment {
-	closing := pool.Closing{Closes: p.Latest().Last()}
-	for _, r := range p.Records {
-		if f := r.Outcome.Refusal; f != nil {
-			closing.Refused = append(closing.Refused, pool.Refused{First: f.First, Last: f.Last, Digest: f.Digest()})
+	var closing pool.Closing
+	if p.Pool.Current().IsFormat1or2() {
+		closing.Closes = p.Latest().Last()
+		for _, r := range p.Records {
+			if f := r.Outcome.Refusal; f != nil {
+				closing.Refused = append(closing.Refused, pool.Refused{First: f.First, Last: f.Last, Digest: f.Digest()})
+			}
 		}
 	}
 	for _, in := range p.Incidents {
@@ -39,7 +42,18 @@ func (p *Pool) PastMiscomputation() *signed.Proof {
 	return must(proof, wire.Decode(wire.Append([]byte{past.Miscomputation}, &h), proof))
 }
 
-// pastPart has those figures of a made-up part that the past formats had.
+// inFormatOf gives some made-up parts the encoding of a roster's format.
+func inFormatOf(r *pool.Roster, parts []dispatch.Part) {
+	for i := 0; r.IsPast() && i < len(parts); i++ {
+		if r.IsFormat1or2() {
+			parts[i] = pastPart(parts[i])
+		} else {
+			parts[i] = parts[i].AsFormat3or4(parts[i].WasUnguarded())
+		}
+	}
+}
+
+// pastPart has those figures of a made-up part that formats 1 and 2 had.
 func pastPart(p dispatch.Part) dispatch.Part {
 	out := &p.Outputs
 	old := &past.Part{

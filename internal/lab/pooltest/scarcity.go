@@ -3,7 +3,6 @@ package pooltest
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -86,18 +85,9 @@ func (p *Pool) SaveSecure(absent ...int) *signed.Outcome {
 func (p *Pool) SaveUnguarded() *signed.Outcome {
 	line := func(index int) int { return p.Pool.Current().Agents[index].Territory.Lines[0] }
 	return p.SaveAltered(func(parts []dispatch.Part) {
-		parts[3].Listing = model.Listing{Count: contingency.Count{Unguarded: true}, Sums: []model.BindingSum{
+		parts[3].Listing = model.Listing{Sums: []model.BindingSum{
 			{Branch: line(0), Contingency: line(3), OverMW: 12.5}, {Branch: line(3), Contingency: line(1), OverMW: 3},
 		}}
+		parts[3] = parts[3].AsFormat3or4(true)
 	}, 4)
-}
-
-// SaveLettingGo follows SaveSecure with a dispatch from which region 4 is absent. That is unguarded, or else lists a pair with no price.
-func (p *Pool) SaveLettingGo(unguarded bool) *signed.Outcome {
-	lines := p.Pool.Current().Agents[3].Territory.Lines
-	listing := model.Listing{Count: contingency.Count{Unguarded: unguarded}}
-	if !unguarded {
-		listing.Sums = []model.BindingSum{{Branch: lines[0], Contingency: lines[1], OverMW: 3}}
-	}
-	return p.SaveAltered(func(parts []dispatch.Part) { parts[3].Listing = listing }, 4)
 }

@@ -18,6 +18,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/solve"
 	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 
@@ -48,7 +49,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, err
 	}
 	if roster.IsPast() {
-		return nil, fmt.Errorf("interval %d is of format %d, which has no commitment to inputs", saved.Last(), roster.Format)
+		return nil, pastError(saved.Last(), roster)
 	}
 	if _, digest := previous.InForce(); digest != saved.Previous() {
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
@@ -235,4 +236,13 @@ func (c *Case) partsOf(results []*model.Result, absent map[int]*model.StandIn) [
 	}
 	d.Bind(c.roster)
 	return d.Parts
+}
+
+// pastError says why an interval of a past format is not run again.
+func pastError(interval uint64, r *pool.Roster) error {
+	if r.IsFormat1or2() {
+		return fmt.Errorf("interval %d is of format %d, which has no commitment to inputs", interval, r.Format)
+	}
+	return fmt.Errorf("interval %d is of format %d, whose rules no longer run: release %s of tieline can run it again",
+		interval, r.Format, past.Release(r.Format))
 }

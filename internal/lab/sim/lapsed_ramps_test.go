@@ -8,12 +8,28 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// The first region is down for interval 3, in which an amendment brings in penalty prices. Under format 3 that lets its stand-in lapse.
+// withSpur gives the first region a second bus until interval 3.
+func withSpur(interval uint64, regions []*grid.Region) {
+	if r := regions[0]; interval <= 3 {
+		r.Buses = append(r.Buses, grid.Bus{ID: 20})
+		r.Lines = append(r.Lines, grid.Branch{ID: 30, From: 20, To: 1, InService: true, MWPerRad: 1000})
+	}
+}
+
+// uproots enrols the first region without that bus, which leaves it undispatched if it is absent.
+var uproots = Harm{"takes a bus from a region", func(w *world, _ *node) func() {
+	settings := w.pool.Current().Settings
+	settings.Market = grid.Market{RampMinutes: 5, Penalties: usualPenalties}
+	w.amend(&pool.Amendment{Reason: "a new model", Enrol: []*pool.Member{w.enrolment(w.agents[0], 4)}, Settings: &settings})
+	return func() {}
+}}
+
+// The first region is down for interval 3, in which an amendment leaves it undispatched.
 func TestARampWindowDoesNotWidenAfterItsRegionWasUndispatched(t *testing.T) {
-	s := climbing(3, nil,
+	s := climbing(3, withSpur,
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Agents(0), What: Crash(Killed, KeptDisk)},
-		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Leader, What: NewMarket(grid.Market{RampMinutes: 5, Penalties: usualPenalties})})
-	s.Prompt, s.Format = true, 3
+		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Leader, What: uproots})
+	s.Prompt = true
 	r := play(t, s, covered(1, 2, 0, 4))
 	fromMW, toMW := r.Intervals[2].Outcome.Parts[0].Outputs.Gens[0].MW, r.Intervals[4].Outcome.Parts[0].Outputs.Gens[0].MW
 	if toMW > fromMW+5.01 {
@@ -24,11 +40,11 @@ func TestARampWindowDoesNotWidenAfterItsRegionWasUndispatched(t *testing.T) {
 // The region stays away for a second amendment too, and comes back with nothing on its disk.
 func TestALastSetPointOutlastsSeveralDispatchesAmendmentsAndALostDisk(t *testing.T) {
 	t.Parallel()
-	s := climbing(5, nil,
+	s := climbing(5, withSpur,
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Agents(0), What: Crash(PowerLost, EmptyDisk)},
-		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Leader, What: NewMarket(grid.Market{RampMinutes: 5, Penalties: usualPenalties})},
+		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Leader, What: uproots},
 		Fault{At: Moment{Interval: 5, Message: "Report"}, Whom: Leader, What: NewMarket(grid.Market{RampMinutes: 10, Penalties: usualPenalties})})
-	s.Prompt, s.Format = true, 3
+	s.Prompt = true
 	r := play(t, s, covered(1, 2, 0, 0, 0, 6))
 	if mw := r.Intervals[6].Outcome.Parts[0].Outputs.Gens[0].MW; math.Abs(mw-15) > 0.01 {
 		t.Errorf("a generator that may gain 10 MW went from 5 MW to %.0f MW", mw)

@@ -160,9 +160,6 @@ var LossCheats = []Harm{
 	rewording("changes its intake once it has seen prices", func(round uint64, r *model.Report) {
 		r.Intakes[0].OnEntry += float64(round) * lossLieShare
 	}),
-	rewording("widens its factors once it has seen prices", func(round uint64, r *model.Report) {
-		r.Ratings.Tangents.Pieces[0].LowFactor -= float64(round)
-	}),
 	rewording("takes no share of the losses", func(_ uint64, r *model.Report) { clear(r.Intakes[0].ShiftFactors) }),
 	rewording("has no intake", func(_ uint64, r *model.Report) { r.Intakes = nil }),
 	rewording("misnames the entry of its losses", func(_ uint64, r *model.Report) { r.Entries[0].ID++ }),

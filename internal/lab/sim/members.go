@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ func Rebuild(interval uint64) Harm {
 func (w *world) enrolment(n *node, interval uint64) *pool.Member {
 	m, data := &pool.Member{Party: n.party}, w.market.region(interval, n.party.ID)
 	m.Describe(data)
-	if cmp.Or(w.Format, pool.NewestFormat) >= 4 {
+	if !w.FromFormat3 || w.pool != nil { // that format has no pledges
 		m.Pledge = pool.PledgeOf(data)
 	}
 	m = pool.Enrol(poolName, *m, n.keys[len(n.keys)-1])
@@ -57,9 +56,9 @@ func (w *world) enrolment(n *node, interval uint64) *pool.Member {
 }
 
 // standIns makes those that go with some enrolments. New keys alone come with none.
-func (w *world) standIns(format int, replicas, enrolled []*pool.Member) (list []pool.EnrolledStandIn) {
+func (w *world) standIns(replicas, enrolled []*pool.Member) (list []pool.EnrolledStandIn) {
 	for _, m := range enrolled {
-		if data := w.enrolled[m.Signature]; data != nil && format >= 4 && !w.TiesOpen {
+		if data := w.enrolled[m.Signature]; data != nil && !w.TiesOpen {
 			keys := w.byParty[m.Party].keys
 			e, key, err := pool.EnrolStandIn(m, w.lastEnrolled(m.Party.ID), data, keys[len(keys)-1])
 			w.enrolled[must(e, err).Signature] = data
@@ -78,6 +77,18 @@ func (w *world) lastEnrolled(region int) *grid.Region {
 	return w.enrolled[w.pool.Newest().Enrolled(region).Signature]
 }
 
+// switchFormat takes a pool that has yet to start out of its past format.
+func (w *world) switchFormat() {
+	now := w.pool.Current()
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Format: pool.OldestLiveFormat}
+	a.Reason = "a new release" + a.Tag()
+	draft := must(signer.Review(w.pool, a))
+	for _, m := range now.Agents {
+		a.Add(must(draft.Consent(m.Party.ID, w.byParty[m.Party].keys)))
+	}
+	w.pool = must(w.pool.Amend(a))
+}
+
 // amend has every agent consent to an amendment, and tells the replicas.
 func (w *world) amend(a *pool.Amendment) {
 	w.consent(a)
@@ -87,7 +98,7 @@ func (w *world) amend(a *pool.Amendment) {
 // review makes a the next amendment, and checks it as an operator would who has the dispatch in force.
 func (w *world) review(a *pool.Amendment) (*signer.Draft, error) {
 	a.Version, a.Parent = w.pool.Current().Version+1, w.pool.Current().Hash
-	a.StandIns = w.standIns(w.pool.Current().Format, w.pool.Current().Replicas, a.Enrol)
+	a.StandIns = w.standIns(w.pool.Current().Replicas, a.Enrol)
 	inForce, _ := w.referee.Outcome(w.referee.Committed()).InForce()
 	return signer.Review(w.pool, a, w.referee.Outcome(inForce))
 }

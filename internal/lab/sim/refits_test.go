@@ -168,15 +168,10 @@ func cutInABus(c *grid.Case, regionOf map[int]int) {
 	addBranch(c, 16, 6)
 }
 
-var switchesToFormat4 = Harm{"switches the format", func(w *world, _ *node) func() {
-	w.amend(&pool.Amendment{Reason: "a new release", Format: 4})
-	return func() {}
-}}
-
-func TestARegionThatIsAbsentAtTheSwitchOfFormatStaysHeld(t *testing.T) {
+func TestARegionThatEnrolledUnderFormat3StaysHeldThroughAnAmendment(t *testing.T) {
 	t.Parallel()
-	s := chorded(grid.Market{}, nil, in(2, 2, Cut(Both)), in(3, 1, switchesToFormat4), in(4, 1, NewMarket(grid.DefaultMarket())))
-	s.Format = 3
+	s := chorded(grid.Market{}, nil, in(2, 2, Cut(Both)), in(4, 1, NewMarket(grid.DefaultMarket())))
+	s.FromFormat3 = true
 	play(t, s, covered(2, 1, 1, 1))
 }
 
@@ -185,10 +180,10 @@ func TestAnOldPoolGoesOnWithoutAStandInOnlyOnceTheTiesAreDeclaredOpen(t *testing
 	s := chorded(grid.DefaultMarket(), func(interval uint64, c *grid.Case, _ map[int]int) {
 		c.Branches[2].InService, c.Branches[5].InService = interval < 3, interval < 3
 		c.Branches[18].InService = interval < 4
-	}, in(0, 2, Cut(Both)), in(2, 1, switchesToFormat4))
-	s.Format, s.Owed = 3, false
-	r := play(t, s, onlyAbsent(1, 1), onlyAbsent(4, 1))
-	for interval, want := range map[uint64]string{2: "region 1 has tie 3 to it closed", 3: "region 4 has tie 19 to it closed"} {
+	}, in(0, 2, Cut(Both)))
+	s.FromFormat3, s.Owed = true, false
+	r := play(t, s, onlyAbsent(4, 1))
+	for interval, want := range map[uint64]string{1: "region 1 has tie 3 to it closed", 2: "region 1 has tie 3 to it closed", 3: "region 4 has tie 19 to it closed"} {
 		if o := r.Intervals[interval].Outcome; o.Saved() || !strings.Contains(o.Refusal.Reason, want) {
 			t.Errorf("interval %d is not refused because %s: %v", interval, want, o.Refusal)
 		}

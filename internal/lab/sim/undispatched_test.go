@@ -46,8 +46,8 @@ func TestAPoolGoesOnWithoutAGatewaysHolderThatEnrolledUnderFormat2(t *testing.T)
 
 func TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2(t *testing.T) {
 	t.Parallel()
-	s := besideAnOutside(in(2, 4, Cut(Both)), in(2, 1, switchesToFormat4), in(3, 1, NewMarket(grid.DefaultMarket())))
-	s.Format, s.Intervals = 3, 4
+	s := besideAnOutside(in(2, 4, Cut(Both)), in(3, 1, NewMarket(grid.DefaultMarket())))
+	s.FromFormat3, s.Intervals = true, 4
 	play(t, s, covered(4, 1, 1, 1))
 }
 

@@ -12,8 +12,8 @@ func TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin(t *testing
 	if openbug.Expect(t, `has enrolled no stand-in`) {
 		return
 	}
-	s := chorded(grid.DefaultMarket(), nil, in(2, 1, switchesToFormat4), in(3, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])))
-	s.Format = 3
+	s := chorded(grid.DefaultMarket(), nil, in(3, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])))
+	s.FromFormat3 = true
 	play(t, s, covered(2, 2, 2, 2))
 }
 

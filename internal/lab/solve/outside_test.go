@@ -380,10 +380,5 @@ func TestAFalseLoadAtAGatewayIsPricedLikeAnyOtherLoad(t *testing.T) {
 				t.Errorf("%g MW at a gateway is priced at %f, want %g", mw, b.LMP, want)
 			}
 		}
-		w.Market = w.Market.WithFormat3(true) // where a gateway is a bus like any other
-		plain := dispatchOf(t, new(Pool), w.Market, regionsUnder(w, 1), model.Method{Bids: true, Relative: true})
-		if extra := d.CostPerH + d.PenaltyPerH - plain.CostPerH - plain.PenaltyPerH; extra > math.Abs(mw) {
-			t.Errorf("%g MW costs $%.0f/h more at a gateway than at an ordinary bus", mw, extra)
-		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // pledge returns that of a new enrolment. The region is nil for a replica.
-func (d *Details) pledge(format int, region *grid.Region) *pool.Pledge {
-	if region == nil || d.NoPledge || format < 4 {
+func (d *Details) pledge(region *grid.Region) *pool.Pledge {
+	if region == nil || d.NoPledge {
 		return nil
 	}
 	return pool.PledgeOf(region)
@@ -37,7 +37,7 @@ func describeUnbounded(names []string) string {
 
 // unbounded warns of what the members have allowed.
 func (r *Report) unbounded(roster *pool.Roster) {
-	if names := roster.Unbounded(); len(names) > 0 && roster.Format >= 4 {
+	if names := roster.Unbounded(); len(names) > 0 && !roster.IsPast() {
 		r.Say("Warning: %s.", describeUnbounded(names))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/upgrade"
+	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -41,7 +42,7 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 	if err != nil {
 		return nil, err
 	}
-	if err := checkOwnRatings(party, p, a); err != nil {
+	if err := c.checkHoldable(p, a, ledgers); err != nil {
 		return nil, err
 	}
 	sign := func() (*folder.Consent, error) {
@@ -50,7 +51,7 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 		}
 		return party.Abandon(p, rival, a, shown)
 	}
-	if closesLedgerOf(p, a) {
+	if leavesPast(p, a) {
 		return upgrade.Consent(party, p, a, ledgers, sign)
 	}
 	consent, err := sign()
@@ -60,7 +61,7 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 // checkSlips fails if an amendment does harm that its author is unlikely to mean, unless the checks allow that.
 func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) error {
 	next, err := p.Preview(a)
-	if err != nil {
+	if err := cmp.Or(checkLeavesPast(p.Newest(), a.Format), err); err != nil {
 		return err
 	}
 	if err := pool.SizeOf(next.Agents, next.Settings).Check(pool.SizeOf(p.Newest().Agents, p.Newest().Settings)); err != nil {
@@ -84,12 +85,29 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	return checkSize(next, c.AllowSmall || !shrinks)
 }
 
-func closesLedgerOf(p *pool.Pool, a *pool.Amendment) bool {
-	return a.ClosesLedger() && p.Newest().IsPast()
+func leavesPast(p *pool.Pool, a *pool.Amendment) bool {
+	return a.RetiresRules() && p.Newest().IsPast()
+}
+
+// checkLeavesPast refuses an amendment that would leave a pool in a format whose rules this program cannot check.
+func checkLeavesPast(now *pool.Roster, format int) error {
+	if !now.IsPast() || format >= pool.OldestLiveFormat {
+		return nil
+	}
+	return fmt.Errorf(`the pool is in format %d, so this program amends it only with --format %d: see "Upgrading to format %[2]d" `+
+		"in docs/procedures.md. Until then, amend it with release %s", now.Format, pool.OldestLiveFormat, past.Release(now.Format))
+}
+
+func (c *Checks) checkHoldable(p *pool.Pool, a *pool.Amendment, ledgers []*upgrade.Summary) error {
+	next, err := p.Preview(a)
+	if err != nil || c.AllowRefusals {
+		return err
+	}
+	return upgrade.CheckHoldable(next, ledgers)
 }
 
 func (c *Checks) ledgersFor(p *pool.Pool, a *pool.Amendment) ([]*upgrade.Summary, error) {
-	if len(c.Ledgers) > 0 && !closesLedgerOf(p, a) {
+	if len(c.Ledgers) > 0 && !leavesPast(p, a) {
 		return nil, fmt.Errorf("--ledger is only for the switch to format %d", pool.OldestLiveFormat)
 	}
 	return upgrade.ReadSummaries(c.Ledgers...)

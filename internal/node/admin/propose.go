@@ -52,6 +52,9 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 
 func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	now := p.Newest()
+	if err := checkLeavesPast(now, o.Format); err != nil {
+		return nil, err
+	}
 	a = &pool.Amendment{
 		Version: now.Version + 1, Parent: now.Hash, Format: o.Format, Reason: o.Reason,
 		Consents: []pool.Consent{},
@@ -64,9 +67,6 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err := cmp.Or(checkLabel("reason", o.Reason), err); err != nil {
 		return nil, err
 	}
-	if now.Format < 4 { // an enrolment is made without knowing the pool's format
-		o.standIns = nil
-	}
 	a.StandIns = folder.WrapStandIns(o.standIns, slices.Concat(now.Replicas, a.Enrol))
 	a.Remove, err = leavingRegions(o.Remove)
 	if err != nil {
@@ -76,17 +76,17 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.Format == 0 && !now.IsPast() { // a switch changes nothing else, and a past format names no contingency
+	if a.Format == 0 || now.IsPast() { // a switch from a live format changes nothing else
 		settings.Market.Contingencies = withTransformers(settings.Market.Contingencies, agentsAfter(now, a))
 	}
 	if !settings.Equal(now.Settings) {
 		a.Settings = &settings
 	}
 	ledgers, err := o.ledgersFor(p, a)
-	if err == nil && closesLedgerOf(p, a) {
-		err = upgrade.Draft(p, a, ledgers)
+	if err != nil || !leavesPast(p, a) {
+		return a, err
 	}
-	return a, err
+	return a, cmp.Or(upgrade.Draft(p, a, ledgers), o.checkHoldable(p, a, ledgers))
 }
 
 // reviewDraft makes the check that each consent will, so that no operator consents to a draft which the rest must

@@ -34,18 +34,6 @@ func CheckSwitch(r *pool.Roster, accounts []*replica.Snapshot, format int, own p
 	return nil
 }
 
-// CheckNoneUndispatched sees that a switch would not stop the pool. From format 4, an interval is refused while a
-// tie is closed to a region with no stand-in, and no earlier roster has enrolled any.
-func CheckNoneUndispatched(r *pool.Roster, undispatched []int, despite []pool.Party) error {
-	for _, region := range undispatched {
-		if party := pool.Agent(region); r.Member(party) != nil && r.Enrolled(region) == nil && !slices.Contains(despite, party) {
-			return fmt.Errorf("%s is undispatched, so after the switch every interval would be refused until it answers: "+
-				"start or remove it first, or have its neighbours give outages for its ties and add --despite %[1]s", party)
-		}
-	}
-	return nil
-}
-
 // unready lists the members of which no majority of the replicas says that they know a format.
 // So one lying replica can neither vouch for a party, nor disown one that the others vouch for.
 func unready(r *pool.Roster, accounts []*replica.Snapshot, format int) (parties []pool.Party) {

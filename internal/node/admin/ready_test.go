@@ -46,12 +46,3 @@ func TestNoSwitchLeavesThePoolAtTheMercyOfOneParty(t *testing.T) {
 		}
 	}
 }
-
-func TestNoSwitchStopsAPoolThatHasAnUndispatchedMember(t *testing.T) {
-	p := pooltest.New(4, 2)
-	p.EnrolStandIn(2)
-	r := p.Pool.Current()
-	pooltest.WantError(t, CheckNoneUndispatched(r, []int{3}, nil), "agent-3 is undispatched")
-	pooltest.Expect(t, "one with a stand-in, one that is overruled, and one that has left",
-		CheckNoneUndispatched(r, []int{2, 3, 5}, []pool.Party{pool.Agent(3)}), "")
-}

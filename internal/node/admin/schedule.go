@@ -34,10 +34,13 @@ func timingChanges(p *pool.Pool, a *pool.Amendment, now time.Time) (changes []st
 		changes = append(changes, fmt.Sprintf("version %d, as changed here, NO LONGER WAITS until %s",
 			waiting.Version, describeInterval(p, waiting.FirstInterval)))
 	}
-	if a.ClosesLedger() {
+	if a.ClosesLedger(p.Newest()) {
 		changes = append(changes, fmt.Sprintf("the old ledger ends at interval %d, with %s, and a region that is "+
 			"absent next is undispatched",
 			a.Closes, Plural(len(a.Refused), "refusal", "refusals")))
+	}
+	if next, err := p.Preview(a); err == nil && leavesPast(p, a) {
+		changes = append(changes, withoutStandIns(next)...)
 	}
 	for _, m := range p.Newest().Members() {
 		if slices.Contains(a.Convicted, m.Keys.Message) {

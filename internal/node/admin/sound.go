@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
-	"tieline.dev/tieline/internal/node/upgrade"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -20,37 +18,20 @@ var marketChecks = []func(*pool.Roster) error{
 	checkEquivalentUnits,
 }
 
-// soundFormat is the first format in which every pool passes the marketChecks.
-const soundFormat = 4
-
 // checkMarket runs the marketChecks on a roster that follows another, which is nil for a new pool.
-// An older pool that fails one may need other changes first, but must mend it before it switches.
+// An older pool that fails one may need other changes first, but must mend it by the switch.
 func checkMarket(now, next *pool.Roster) error {
-	if next.IsPast() {
-		return nil
-	}
 	var faults []error
 	for _, check := range marketChecks {
 		inherited := now != nil && check(now) != nil
-		switches := now != nil && now.Format < soundFormat && next.Format >= soundFormat
+		switches := now != nil && now.IsPast()
 		if err := check(next); err != nil && switches {
-			faults = append(faults, fmt.Errorf("amend the pool before it switches to format %d: %w", next.Format, err))
+			faults = append(faults, fmt.Errorf("mend this in the switch to format %d, or before it: %w", next.Format, err))
 		} else if !inherited {
 			faults = append(faults, err)
 		}
 	}
 	return errors.Join(faults...)
-}
-
-// checkOwnRatings is for what no roster shows. It applies when a secure pool switches, or a pool becomes secure.
-func checkOwnRatings(party *folder.Party, p *pool.Pool, a *pool.Amendment) error {
-	secure := p.Newest().Settings.Market.Contingencies.On()
-	becomesSecure := !secure && a.Settings != nil && a.Settings.Market.Contingencies.On()
-	switches := secure && a.Format >= soundFormat
-	if p.Newest().IsPast() || !becomesSecure && !switches {
-		return nil
-	}
-	return upgrade.CheckWatched(party, p)
 }
 
 // CheckShortfalls sees that reserves cannot stop a pool that has penalty prices.

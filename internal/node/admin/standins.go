@@ -9,6 +9,9 @@ import (
 
 // checkHasStandIns sees that a roster admits no region, and no change of one, without a stand-in. now is nil for a new pool.
 func checkHasStandIns(now, next *pool.Roster) error {
+	if now != nil && now.IsFormat1or2() { // a member that is away delays no switch: see withoutStandIns
+		return nil
+	}
 	for _, m := range next.Agents {
 		if region := m.Party.ID; next.DeclaresTiesOpen(region) && (now == nil || !now.DeclaresTiesOpen(region)) {
 			return fmt.Errorf("%s enrols no stand-in, so its ties would count as open while it is undispatched: "+
@@ -18,13 +21,13 @@ func checkHasStandIns(now, next *pool.Roster) error {
 	return nil
 }
 
-// checkStaysHeld sees that an amendment needs nothing of a stand-in that a member from before format 4 has yet to enrol.
+// checkStaysHeld sees that an amendment needs nothing of a stand-in that a member from format 3 has yet to enrol.
 func checkStaysHeld(now, next *pool.Roster) error {
 	var lacking []int
 	for _, m := range next.Agents {
 		region := m.Party.ID
 		hasNone := next.Enrolled(region) == nil && !next.DeclaresTiesOpen(region)
-		if next.Format >= 4 && hasNone && dispatch.NeedsMore(now, next, region) {
+		if hasNone && dispatch.NeedsMore(now, next, region) {
 			lacking = append(lacking, region)
 		}
 	}
@@ -38,10 +41,11 @@ func checkStaysHeld(now, next *pool.Roster) error {
 
 // needsStandIn reports whether a member's next enrolment comes with a stand-in. New keys alone show the clerk none.
 func (o *RotateOptions) needsStandIn(now *pool.Roster, m *pool.Member) bool {
-	if now.Format < 4 || m.Party.IsReplica() {
+	if m.Party.IsReplica() {
 		return false
 	}
-	return o.RegionFile != "" || now.Enrolled(m.Party.ID) == nil || !m.SameEquipment(now.Member(m.Party))
+	lacksOne := now.Enrolled(m.Party.ID) == nil || now.EnrolledInPast(m.Party.ID)
+	return o.RegionFile != "" || lacksOne || !m.SameEquipment(now.Member(m.Party))
 }
 
 // standInDigest names all that a roster has of a member's stand-in. It is zero if there is none.
@@ -50,4 +54,17 @@ func standInDigest(r *pool.Roster, party pool.Party) (digest pool.Hash) {
 		digest = pool.Digest("shown/stand-in", e)
 	}
 	return digest
+}
+
+// withoutStandIns says what the switch from a past format means for the members that enrol no stand-in in it.
+func withoutStandIns(next *pool.Roster) (changes []string) {
+	for _, m := range next.Agents {
+		switch region := m.Party.ID; {
+		case next.DeclaresTiesOpen(region):
+			changes = append(changes, memberTitle(m)+" enrols no stand-in, so its TIES COUNT AS OPEN while it is undispatched")
+		case next.Enrolled(region) == nil, next.EnrolledInPast(region):
+			changes = append(changes, memberTitle(m)+" enrols no new stand-in, and is held as it last signed while it is absent")
+		}
+	}
+	return changes
 }

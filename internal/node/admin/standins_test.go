@@ -28,8 +28,7 @@ func TestAnUpgradedPoolBeginsContingenciesOnlyOnceEveryMemberCouldBeHeld(t *test
 			return s, nil
 		}}
 	}
-	must(pass(t, p.Fork(), 1, securing(Checks{}), Checks{}))
-	must(pass(t, p, 1, Proposal{Format: 4, Settings: withDeadline(60_000)}, Checks{}))
+	p.Upgrade()
 	p.EnrolStandIn(1)
 	p.EnrolStandIn(3)
 	pooltest.WantError(t, pooltest.ErrorOf(pass(t, p, 1, securing(Checks{}), allowed)), "regions [2 4] have not enrolled")

@@ -148,12 +148,12 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 			return err
 		}
 	}
-	list, prices := []regionSummary{}, record.Outcome.Penalties(s.replica.Pool())
+	list := []regionSummary{}
 	roster, _ := record.Outcome.Roster(s.replica.Pool())
 	for _, part := range record.Outcome.Parts {
 		list = append(list, regionSummary{
-			part.Region, !record.Outcome.Head.Covers(part.Region), part.Listing.Unguarded, part.Covered, part.Inputs,
-			tables.SumUnder(roster, record.Outcome.Head.Absent, part), tables.BindingIn(part), dispatch.Violations(prices, part),
+			part.Region, !record.Outcome.Head.Covers(part.Region), part.WasUnguarded(), part.Covered, part.Inputs,
+			tables.SumUnder(roster, record.Outcome.Head.Absent, part), tables.BindingIn(part), dispatch.ViolationsUnder(roster, part),
 		})
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})

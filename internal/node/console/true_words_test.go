@@ -98,7 +98,7 @@ func TestPricesAndContingenciesAreShownWithTheirCaveats(t *testing.T) {
 			parts[i].Outputs.Watched = 0
 		}
 	})
-	s.pool.SaveWithStatuses(func(parts []dispatch.Part) { parts[stagedRegions-1].Listing.Unguarded = true })
+	s.pool.SaveWithStatuses(func(parts []dispatch.Part) { parts[stagedRegions-1] = parts[stagedRegions-1].AsFormat3or4(true) })
 	s.show(4)
 	b.open(s.url + "/#/intervals/3")
 	b.shows(".strip", "No line watched")

@@ -47,7 +47,7 @@ func (p *Party) MakeVaultKey() error {
 func (p *Party) DeriveVaultKey(switched *pool.Pool) error {
 	for version := switched.Newest().Version; version >= 1; version-- {
 		r, _ := switched.Version(version)
-		if secret := p.Keys.For(r, p.Config.Party); r.IsPast() && secret != nil {
+		if secret := p.Keys.For(r, p.Config.Party); r.IsFormat1or2() && secret != nil {
 			key, err := hkdf.Key(sha256.New, secret.Seed[:], r.Hash[:], "tieline/4/first-vault-key", len(vault.Key{}))
 			if err != nil {
 				return err

@@ -11,7 +11,7 @@ import (
 )
 
 // A dispatch commits to each region's bid, under a salt that only its operator can make. To anyone else a salt is
-// just 32 bytes. From format 4 the agent uses that freedom to tell its own later runs how many changes had been
+// just 32 bytes. The agent uses that freedom to tell its own later runs how many changes had been
 // confirmed when it bid, so that they can judge the vault even when they have nothing of this run's disk.
 //
 //   - The salt is derived from that count. So a vault with fewer changes cannot make the commitment,
@@ -21,8 +21,6 @@ import (
 
 const (
 	saltPrefix = "salt/" // salt/N is the salting of bid/N, unless that is zero
-	// countedFormat is the first in which no program of the pool takes an interval to have only one salt.
-	countedFormat = 4
 
 	// The vault's count may be this far above a salt's, by changes that were on their way or have come since.
 	maxCountsBehind = 4096
@@ -75,9 +73,6 @@ func (s *Store) textOf(b *bid) []byte {
 
 // salt gives a new bid its salting.
 func (s *Store) salt(b *bid) {
-	if s.format < countedFormat {
-		return
-	}
 	b.salting = s.saltingFor(b, s.book.sure, s.formToVouch(b.interval))
 }
 

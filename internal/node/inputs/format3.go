@@ -2,18 +2,17 @@ package inputs
 
 import (
 	"encoding/binary"
-	"errors"
-	"io/fs"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
 
-// Until the switch, the run before this one or after it may be of format 3's program. That makes another bid of some
-// inputs, and has its own note of a change that is on its way. Neither program may take the other's bid for a loss.
+// The run before this one may be of format 3's program. That made another bid of some inputs, and had its own note
+// of a change that was on its way. This program must not take that one's bid for a loss.
 
-func (s *Store) underFormat3() bool { return s.format == countedFormat-1 }
+// afterFormat3 reports whether the newest outcome that the agent holds is of that format.
+func (s *Store) afterFormat3() bool { return s.format == 3 }
 
 // format3Bid is bidUnder, as that program has it.
 func (c *contents) format3Bid(t Terms, interval uint64) *bid {
@@ -42,29 +41,6 @@ const pendingFile = "inputs-pending"
 type pending struct {
 	Interval uint64
 	Head     vault.Stamp // of the vault, with all that was confirmed when the interval opened
-}
-
-// allowGoingBack sends the vault a bid which that program could not make again, and leaves it that note.
-func (s *Store) allowGoingBack(b *bid) {
-	if !s.underFormat3() {
-		return
-	}
-	if s.hasUnwrittenBid(b.interval) && !s.format3BidOf(b.interval).sameAs(b) {
-		s.write()
-	}
-	if !s.book.writing() {
-		return
-	}
-	file, err := s.archive.folder.Open(pendingFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.archive.folder.Create(pendingFile)
-	}
-	if err != nil { // the region would then sit out, which is safe
-		return
-	}
-	defer file.Close()
-	encoded, _ := binary.Append(nil, binary.BigEndian, pending{b.interval, s.vault.Head.Stamp}) // it has a fixed size
-	_ = disk.WriteMark(file, encoded)
 }
 
 // oldFolderVouches is folderVouches, by that note.

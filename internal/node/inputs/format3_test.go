@@ -1,14 +1,12 @@
 package inputs_test
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
-	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -45,32 +43,5 @@ func TestAnUpgradedAgentKnowsABidThatItWouldHaveMadeOtherwise(t *testing.T) {
 				t.Errorf("the saved bid reads as %+v, %v", read, err)
 			}
 		})
-	}
-}
-
-func TestABidThatFormat3sProgramCouldNotMakeGoesToTheVaultAtOnce(t *testing.T) {
-	for written, in := range map[bool]grid.Inputs{true: deadMeter, false: Load(1, 12)} {
-		f := dispatchedOnce(t, 3)
-		f.Expect(f.Put(2, 0, in), nil)
-		f.confirmAll()
-		f.Seal(2)
-		if f.Flush(); (f.Vault.Map()["bid/2"] != nil) != written {
-			t.Errorf("the vault has the bid of %+v: %t", in, !written)
-		}
-	}
-}
-
-func TestFormat3sProgramIsLeftItsNoteOfAChangeThatWasOnItsWay(t *testing.T) {
-	f := dispatchedOnce(t, 3)
-	f.NoteVault(f.Vault.Status())
-	f.Expect(f.Put(2, 0, Load(2, 22)), nil)
-	f.Confirm(0)
-	f.Seal(2)
-	head := f.Vault.Status().Head
-	want, _ := binary.Append(nil, binary.BigEndian, []uint64{2, head.Run, head.Seq})
-	file, err := f.Data.Open("inputs-pending")
-	f.Expect(err, nil)
-	if got := disk.ReadMark(file, len(want)); !slices.Equal(got, want) {
-		t.Errorf("the note is %x, want %x", got, want)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // The backup has a forecast for every interval, so the date of its loads gives nothing away.
@@ -20,6 +21,8 @@ func TestARegionWhoseVaultIsOlderThanItsLastSavedPartSitsOut(t *testing.T) {
 	f.Flush()
 	backup := *f.Vault
 	f.Expect(f.Put(2, 0, LineOut), nil)
+	f.LoseUnwritten() // though the replicas confirm it
+	f.Confirm(math.MaxUint64)
 	f.Dispatch(2)
 	f.LoseUnwritten()
 	f.Vault = &backup
@@ -126,6 +129,8 @@ func TestAnEditOfTheRegionsFileDoesNotHideAnOldVault(t *testing.T) {
 	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
 	f.Flush()
 	f.Expect(f.Put(1, 0, LineOut), nil)
+	f.LoseUnwritten() // though the replicas confirm it
+	f.Confirm(math.MaxUint64)
 	f.Dispatch(1)
 	f.LoseUnwritten()
 	r.Gens[0].C1++
@@ -135,12 +140,8 @@ func TestAnEditOfTheRegionsFileDoesNotHideAnOldVault(t *testing.T) {
 
 // A long file is still on its way to the replicas when it is bid, and when the agent is killed.
 func TestAVaultThatLacksOnlyWhatWasNeverConfirmedKeepsNoRegionOut(t *testing.T) {
-	t.Run("format 3", func(t *testing.T) { loseWhatWasNeverConfirmed(t, 3, nil) })
 	// The saved bid itself shows how much had been confirmed, so a lost disk costs only the file.
-	t.Run("format 4", func(t *testing.T) { loseWhatWasNeverConfirmed(t, 4, []float64{11, 20}) })
-}
-
-func loseWhatWasNeverConfirmed(t *testing.T, format int, withoutDiskMW []float64) {
+	format, withoutDiskMW := pool.NewestFormat, []float64{11, 20}
 	for name, c := range map[string]struct {
 		then   func(*fixture)
 		wantMW []float64

@@ -32,16 +32,3 @@ func TestAPlanSinceTheLastDispatchDoesNotVanishInSilence(t *testing.T) {
 	f.Restart()
 	f.ExpectLoads(2, false) // the region must sit out
 }
-
-func TestAStandbyUnderFormat3GoesOnAfterAnUnconfirmedChangeWasBid(t *testing.T) {
-	if openbug.Expect(t, `has the loads \[\], want \[11 20\]`) {
-		return
-	}
-	f := dispatchedOnce(t, 3)
-	f.Expect(f.WriteLoads("2,2,22\n"), nil)
-	f.Dispatch(2)
-	f.LoseUnwritten()
-	f.loseFolder(3)
-	f.Restart()
-	f.ExpectLoads(3, false, 11, 20)
-}

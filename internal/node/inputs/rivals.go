@@ -101,7 +101,7 @@ func (s *Store) presumeBid() {
 	if !s.onDemand() && open > s.lastInDoubt() {
 		return
 	}
-	if s.underFormat3() {
+	if s.afterFormat3() {
 		s.addRival(s.format3BidOf(open))
 	}
 	s.addRival(s.presumed(open))
@@ -115,7 +115,7 @@ func (s *Store) presumed(interval uint64) *bid {
 	b := s.bidOf(s.regionOf(&s.contents, s.notedFile()), interval)
 	s.salt(b)
 	// A vault does not say that its last change was confirmed. But that came before the opening, or it would have the bid.
-	if s.format >= countedFormat && s.markedCount().Opened < interval {
+	if s.markedCount().Opened < interval {
 		b.salting = s.saltingFor(b, s.count().Made, silent)
 	}
 	return b

@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// From format 4 the agent tries salts until its commitment begins with the bits that it wants. Under a mask that only
+// The agent tries salts until its commitment begins with the bits that it wants. Under a mask that only
 // the region knows, those say either nothing, or what the count of confirmed changes ends in.
 //
 // A vault that is ahead of that by under half of the bits' range has every confirmed change. One that was a long way
@@ -79,7 +79,7 @@ type era struct {
 func (s *Store) noteEra() {
 	var was era
 	known, number := s.noted(eraKey, &was), s.past()/eraIntervals
-	if s.format < countedFormat || known && number <= was.Number {
+	if known && number <= was.Number {
 		return
 	}
 	is := era{number, s.book.sure, s.book.sure, was.Plain}

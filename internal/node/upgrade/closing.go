@@ -15,7 +15,10 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// The switch closes the old ledger, and no old outcome counts afterwards unless it agrees with that closing.
+// The switch from format 3 or 4 lists only the convicted keys. Agents confirmed every outcome of those formats, so it
+// takes effect as any other amendment does, and the pool may run while it is agreed.
+//
+// The switch from format 1 or 2 also closes the old ledger, and no old outcome counts afterwards unless it agrees with that closing.
 // This file sees that no saved dispatch is lost that way, whoever drafts the switch and whichever ledgers it is shown.
 //
 // A dispatch was saved only if a quorum of agents had locked on it. One of those is correct and must consent, and it
@@ -29,7 +32,7 @@ var errUnsettled = errors.New("give the other replicas' ledgers too. If that doe
 
 const maxReasonBytes = 190
 
-// Draft fills in a switch from the ledgers of a majority of the replicas, or more.
+// Draft fills in a switch from the summaries of a majority of the replicas, or more.
 func Draft(p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
 	closing, err := closingOf(p, ledgers)
 	if err != nil {
@@ -48,6 +51,10 @@ func Draft(p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
 func closingOf(p *pool.Pool, ledgers []*Summary) (*pool.Closing, error) {
 	if err := checkLedgers(p, ledgers); err != nil {
 		return nil, err
+	}
+	if !p.Newest().IsFormat1or2() {
+		convicted, err := convictedBy(p.Newest(), ledgers)
+		return &pool.Closing{Convicted: convicted}, err
 	}
 	longestFirst := slices.SortedFunc(slices.Values(ledgers),
 		func(a, b *Summary) int { return cmp.Compare(b.Last(), a.Last()) })
@@ -97,6 +104,24 @@ func convictedBy(roster *pool.Roster, ledgers []*Summary) (convicted []pool.Key,
 	return convicted, nil
 }
 
+// CheckHoldable sees that the switch would not stop the pool. Format 3 took the ties to an undispatched region for open.
+// Today an interval is refused while one is closed to a region that has neither signed nor enrolled a stand-in.
+func CheckHoldable(next *pool.Roster, ledgers []*Summary) error {
+	for _, m := range next.Agents {
+		region, said := m.Party.ID, 0
+		for _, s := range ledgers {
+			if slices.Contains(s.Undispatched, region) {
+				said++
+			}
+		}
+		if said >= next.Majority() && next.Enrolled(region) == nil && !next.DeclaresTiesOpen(region) {
+			return fmt.Errorf("%s is undispatched, so after the switch every interval would be refused until it answers: "+
+				"--enrol or --remove it in the switch, or have its neighbours give outages for its ties and add --allow-refusals", m.Party)
+		}
+	}
+	return nil
+}
+
 func checkLedgers(p *pool.Pool, ledgers []*Summary) error {
 	roster, given := p.Newest(), map[int]bool{}
 	for _, s := range ledgers {
@@ -109,8 +134,8 @@ func checkLedgers(p *pool.Pool, ledgers []*Summary) error {
 		}
 	}
 	if len(given) < roster.Majority() {
-		return fmt.Errorf("the switch closes the old ledger, so give --ledger for each of at least %d replicas: "+
-			`see "Upgrading to format 3" in docs/procedures.md`, roster.Majority())
+		return fmt.Errorf("the switch rests on the replicas' ledgers, so give --ledger for each of at least %d replicas: "+
+			`see "Upgrading to format 5" in docs/procedures.md`, roster.Majority())
 	}
 	return nil
 }
@@ -151,13 +176,17 @@ func checkLock(p *pool.Pool, closing *pool.Closing, ledgers []*Summary, lock *si
 	return nil
 }
 
-// Consent checks the switch against the ledgers and against what a stopped agent holds, and then has sign make its
-// consent. Before that leaves, it marks the agent's folder so that the old program refuses it. If sign refuses, the
-// folder stays as it was.
+// Consent checks the switch against the summaries, and then has sign make its consent.
+//
+// For format 1 or 2 it also checks the switch against what the stopped agent holds. Before the consent leaves, it marks
+// the agent's folder so that the old program refuses it. If sign refuses, the folder stays as it was.
 func Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary,
 	sign func() (*folder.Consent, error)) (*folder.Consent, error) {
 	if err := checkDraft(party, p, a, ledgers); err != nil {
 		return nil, err
+	}
+	if !p.Newest().IsFormat1or2() {
+		return sign()
 	}
 	if err := checkAgent(party, p, &a.Closing, ledgers, func(disk.FS) error { return nil }); err != nil {
 		return nil, err

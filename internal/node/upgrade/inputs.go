@@ -3,13 +3,14 @@ package upgrade
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strconv"
 	"strings"
 
 	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/power/grid"
@@ -48,38 +49,58 @@ type oldProgress struct {
 	inputs.Lineage
 }
 
-// stepInputs turns a stopped agent's inputs into what its vault begins with, in one write. It does nothing if that has
-// been done. committed is the agent's last interval. The notes are for its operator.
-func stepInputs(party *folder.Party, committed uint64) (notes []string, err error) {
-	dir, err := disk.Open(filepath.Join(party.InputsDir(), spool.KeptDir))
+// convertInputs turns the inputs of an agent of format 1 or 2 into what its vault begins with, in one write.
+// It goes by the inputs' own store, since an old copy of that may have been restored into a converted folder.
+func (p *Plan) convertInputs() error {
+	if p.isReplica() {
+		return nil
+	}
+	path := filepath.Join(p.party.InputsDir(), spool.KeptDir)
+	dir, err := disk.OpenReadOnly(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer dir.Close()
 	kept, err := disk.OpenStore(dir)
 	if err != nil || !spool.IsOld(kept.All()) {
-		return nil, err
+		return err
 	}
 	stored := kept.All()
-	plans, doubted, err := readPlans(stored, party.Region, committed)
+	plans, doubted, err := readPlans(stored, p.party.Region, decided(p.stored).Last())
 	if err != nil {
-		return nil, fmt.Errorf("the inputs kept in %s cannot be read: %w", party.InputsDir(), err)
+		return fmt.Errorf("the inputs kept in %s cannot be read: %w", p.party.InputsDir(), err)
 	}
-	plans.Lost, plans.Feeds = plans.Lost || kept.Damaged(), party.Config.Feeds
+	plans.Lost, plans.Feeds = plans.Lost || kept.Damaged(), p.party.Config.Feeds
 	if plans.Lost {
-		notes = append(notes, "The agent had lost inputs, so its region sits out until each list has been given "+
-			"again.")
+		p.note("The agent had lost inputs, so its region sits out until each list has been given again.")
 	}
 	if doubted {
-		notes = append(notes, "Some of its plans came back with an old disk, and may have been called off: check "+
-			"them.")
+		p.note("Some of its plans came back with an old disk, and may have been called off: check them.")
 	}
 	if lacksEnd(plans.Files) {
-		notes = append(notes, `Its input files do not all close with the line "end". Their rows stay in force, `+
+		p.note(`Its input files do not all close with the line "end". Their rows stay in force, ` +
 			`but no file is taken until each has that line: have the feed write it.`)
 	}
 	// Files that are beyond a bound must not get in by being judged anew, with a larger jump allowed.
-	return notes, spool.Plant(kept, plans, party.Region, spool.Trust(stored[verdictKey] == nil))
+	trust := spool.Trust(stored[verdictKey] == nil)
+	p.later(func() error { return plant(path, plans, p.party.Region, trust) })
+	return nil
+}
+
+func plant(path string, plans inputs.Plans, region *grid.Region, trust spool.Trust) error {
+	dir, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	kept, err := disk.OpenStore(dir)
+	if err != nil {
+		return err
+	}
+	return spool.Plant(kept, plans, region, trust)
 }
 
 // readPlans also reports whether any of the plans came back with an old disk.

@@ -12,6 +12,7 @@ import (
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // stepOver converts an old store of inputs, twice, and starts an agent on it whose region was last saved as given.
@@ -39,8 +40,8 @@ func stepOver(t *testing.T, old map[string]string, saved inputs.Saved) (a *input
 	if err := start(); err == nil || !strings.Contains(err.Error(), "tieline upgrade") {
 		t.Fatal("a start on the old store gives", err)
 	}
-	notes = strings.Join(must(stepInputs(party, saved.Covered)), " ")
-	if again := must(stepInputs(party, saved.Covered)); again != nil {
+	notes = strings.Join(stepInputs(party, saved.Covered), " ")
+	if again := stepInputs(party, saved.Covered); again != nil {
 		t.Error("a second step says", again)
 	}
 	a.Expect(start(), nil)
@@ -140,4 +141,14 @@ func TestAnOldCopyThatIsUpgradedLaterDoesNotBidItsFiles(t *testing.T) {
 	restored.Vault = live.Vault
 	restored.Restart()
 	restored.ExpectLoads(11, false, 19, 30)
+}
+
+// stepInputs converts the inputs of an agent whose newest outcome is of some interval, and returns the notes.
+func stepInputs(party *folder.Party, committed uint64) []string {
+	p := &Plan{party: party, stored: oldStore(&signed.Outcome{Refusal: &signed.Refusal{Last: committed}}, nil)}
+	must(0, p.convertInputs())
+	for _, write := range p.writes {
+		must(0, write())
+	}
+	return p.Notes
 }

@@ -53,6 +53,9 @@ func keepLegacies(changes *machine.Output, stored map[string][]byte, parts []dis
 
 // lastParts returns those of the last dispatch in a replica's ledger. If that is damaged, the other replicas' must serve.
 func lastParts(data disk.FS) []dispatch.Part {
+	if data == nil {
+		return nil
+	}
 	l, err := ledger.OpenReadOnly(data)
 	if err != nil {
 		return nil

@@ -1,8 +1,6 @@
 package upgrade
 
 import (
-	"fmt"
-
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -13,7 +11,7 @@ import (
 // rated returns a copy of a region in which such branches have their normal rating for that, and counts them.
 // A replica's region is nil.
 func rated(r *grid.Region, p *pool.Pool) (_ *grid.Region, count int) {
-	if r == nil || p.Founding.Format >= pool.OldestLiveFormat {
+	if r == nil || p.Founding.Format >= 3 {
 		return r, 0
 	}
 	r = r.Clone()
@@ -32,26 +30,17 @@ func rated(r *grid.Region, p *pool.Pool) (_ *grid.Region, count int) {
 	return r, count
 }
 
-// stepRatings puts those ratings in a party's region.json, and keeps the file that was there.
-func stepRatings(party *folder.Party, p *pool.Pool) (notes []string, err error) {
-	r, count := rated(party.Region, p)
+// rateBranches puts those ratings in a party's region.json, and keeps the file that was there.
+func (p *Plan) rateBranches() error {
+	p.region, _ = rated(p.region, p.pool)
+	r, count := rated(p.party.Region, p.pool)
 	if count == 0 {
-		return nil, nil
+		return nil
 	}
-	path := party.Path(folder.RegionFile)
-	if err := party.AddRegionVersion(path); err != nil {
-		return nil, err
-	}
-	note := fmt.Sprintf("%d rated branches had no emergency rating in %s, so N-1 watches them at their normal rating. "+
+	path := p.party.Path(folder.RegionFile)
+	p.later(func() error { return p.party.AddRegionVersion(path) })
+	p.later(func() error { return folder.WriteRegion(path, r) })
+	p.note("%d rated branches had no emergency rating in %s, so N-1 watches them at their normal rating. "+
 		"If the case has a higher RATE_B, cut that file again, or send each a rate_c.", count, folder.RegionFile)
-	return []string{note}, folder.WriteRegion(path, r)
-}
-
-// CheckWatched fails if an earlier program has upgraded a party's folder, and left branches that N-1 does not watch.
-func CheckWatched(party *folder.Party, p *pool.Pool) error {
-	if _, count := rated(party.Region, p); count > 0 {
-		return fmt.Errorf("N-1 does not watch %d of the region's rated branches, which have no emergency rating in %s: "+
-			"first stop the agent, run 'tieline upgrade %s', and start it again", count, folder.RegionFile, party.Dir)
-	}
 	return nil
 }

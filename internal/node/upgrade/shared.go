@@ -55,7 +55,7 @@ func sharedIn(piece []byte, region int) (roster pool.Hash, shared *agent.Shared)
 		}
 		boundary.Sums = append(boundary.Sums, sum.PricedSum)
 	}
-	return header.Roster, &agent.Shared{Dispatch: header.Update, Parts: dispatch.ListedElsewhere(&boundary, nil)}
+	return header.Roster, &agent.Shared{Dispatch: header.Update, Parts: dispatch.ListedElsewhere(&boundary)}
 }
 
 // An oldSum can only be decoded.

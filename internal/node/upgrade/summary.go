@@ -16,14 +16,17 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Summary is a stopped replica's ledger without the figures, which leaves some 500 bytes for each interval.
-// Its outcomes and its lock speak for themselves. The rest is the word of whoever sent it.
+// A Summary is what the switch needs of one replica. For format 1 or 2 that is its whole ledger without the figures,
+// which leaves some 500 bytes for each interval. Those outcomes and its lock speak for themselves.
+// The rest is the word of whoever sent it.
 type Summary struct {
 	Replica   int
 	Outcomes  []signed.Outcome
 	Lock      *signed.Lock
 	Holds     []pool.Hash // the digests of the dispatches that it keeps beside its ledger
 	Convicted []pool.Hash // the keys that it holds a proof against
+	// Undispatched are the regions that have no set points in its last dispatch.
+	Undispatched []int
 }
 
 func (s *Summary) Code(c *wire.Coder) {
@@ -32,6 +35,7 @@ func (s *Summary) Code(c *wire.Coder) {
 	wire.Optional(c, &s.Lock)
 	wire.List(c, &s.Holds, math.MaxInt32)
 	wire.List(c, &s.Convicted, math.MaxInt32)
+	wire.Each(c, &s.Undispatched, pool.MaxAgents, wire.Uint[int])
 }
 
 // Last is the ledger's last interval.
@@ -42,11 +46,37 @@ func (s *Summary) Last() uint64 {
 	return s.Outcomes[len(s.Outcomes)-1].Last()
 }
 
-// Summarise reads a stopped replica's folder, and changes nothing.
+// Summarise reads a replica's folder, and changes nothing. One of format 1 or 2 must be stopped.
 func Summarise(party *folder.Party) (*Summary, error) {
 	if !party.Config.Party.IsReplica() {
 		return nil, fmt.Errorf("%s is an agent's folder, and only a replica has a ledger", party.Dir)
 	}
+	p, err := party.LoadPool()
+	if err != nil {
+		return nil, err
+	}
+	data, err := disk.OpenReadOnly(party.DataDir())
+	if err != nil {
+		return nil, err
+	}
+	defer data.Close()
+	store, err := disk.OpenStore(data)
+	if err != nil {
+		return nil, err
+	}
+	if max(p.Format, formatOf(p, store.All())) < 3 {
+		return summariseLedger(party)
+	}
+	s := &Summary{Replica: party.Config.Party.ID, Convicted: hashesUnder(store.All(), proofPrefix)}
+	for _, part := range lastParts(data) {
+		if part.Covered == 0 {
+			s.Undispatched = append(s.Undispatched, part.Region)
+		}
+	}
+	return s, nil
+}
+
+func summariseLedger(party *folder.Party) (*Summary, error) {
 	data, err := party.OpenStopped()
 	if err != nil {
 		return nil, err
@@ -84,7 +114,7 @@ func Summarise(party *folder.Party) (*Summary, error) {
 // Write writes the summary to a file.
 func (s *Summary) Write(path string) error { return os.WriteFile(path, wire.Encode(s), 0o644) }
 
-// ReadSummaries reads files that Write has written. In place of one it takes a stopped replica's folder.
+// ReadSummaries reads files that Write has written. In place of one it takes a replica's folder.
 func ReadSummaries(paths ...string) (all []*Summary, err error) {
 	for _, path := range paths {
 		s, err := readSummary(path)

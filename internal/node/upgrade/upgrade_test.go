@@ -61,7 +61,7 @@ func lockOn(p *pooltest.Pool, o *signed.Outcome, agents int) *signed.Lock {
 
 func draft(p *pooltest.Pool, ledgers ...*Summary) (*pool.Amendment, error) {
 	now := p.Pool.Current()
-	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Format: 3}
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Format: pool.OldestLiveFormat}
 	return a, Draft(p.Pool, a, ledgers)
 }
 
@@ -92,7 +92,7 @@ func consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Su
 }
 
 func isFenced(party *folder.Party) bool {
-	_, err := os.Stat(filepath.Join(party.DataDir(), "format-3"))
+	_, err := os.Stat(filepath.Join(party.DataDir(), "format-5"))
 	return err == nil
 }
 
@@ -154,7 +154,7 @@ func TestTheSwitchIsDraftedOnlyFromLedgersThatLeaveNoDoubt(t *testing.T) {
 		"refusing, all given":       {[]*Summary{with(2, func(s *Summary) { s.Lock = refusing }), ledgerOf(3, p)}, ""},
 	} {
 		a, err := draft(p, append(c.others, ledgerOf(1, p))...)
-		if expect(t, name, err, c.says); err == nil && (!reflect.DeepEqual(a.Closing, want) || must(p.Pool.Preview(a)).Format != 3) {
+		if expect(t, name, err, c.says); err == nil && (!reflect.DeepEqual(a.Closing, want) || must(p.Pool.Preview(a)).Format != pool.OldestLiveFormat) {
 			t.Errorf("%s: it closes with %+v", name, a.Closing)
 		}
 	}
@@ -193,7 +193,7 @@ func TestAnAgentConsentsOnlyToASwitchThatReachesAllThatItHolds(t *testing.T) {
 	}
 	expect(t, "an empty disk", consent(agentOf(t, p, nil), p.Pool, a, ledgers), "")
 	party := agentOf(t, p, oldStore(p.Latest(), nil))
-	expect(t, "an empty closing", consent(party, p.Pool, &pool.Amendment{Format: 3}, ledgers), "not what those ledgers give")
+	expect(t, "an empty closing", consent(party, p.Pool, &pool.Amendment{Format: pool.OldestLiveFormat}, ledgers), "not what those ledgers give")
 	must(party.Consent(p.Pool, &pool.Amendment{Version: a.Version, Parent: a.Parent}))
 	if expect(t, "another draft under way", consent(party, p.Pool, a, ledgers), "already consented"); isFenced(party) {
 		t.Error("a consent that was refused has shut the old program out")
@@ -255,7 +255,7 @@ func TestAPowerCutAtAnyStepLeavesAFolderThatCanBeConvertedAgain(t *testing.T) {
 			if starts := CheckCurrent(party, p.Pool, storeOf(data)) == nil; starts == untouched || finished && !starts {
 				t.Fatalf("after %d steps, it is %v that the party starts on %q", steps, starts, storeOf(data))
 			}
-			if !untouched && must(disk.FormatOf(data)) != 3 {
+			if !untouched && must(disk.FormatOf(data)) != pool.OldestLiveFormat {
 				t.Fatalf("after %d steps, the old program would start on a converted store", steps)
 			}
 			must(convert(party, p.Pool, data))
@@ -290,7 +290,6 @@ func TestAnUpgradedRegionWatchesTheLinesThatANewOneWould(t *testing.T) {
 	path := party.Path(folder.RegionFile)
 	must(0, folder.WriteRegion(path, party.Region))
 	p.Upgrade()
-	expect(t, "the old file", CheckWatched(party, p.Pool), "does not watch 2 of")
 	if notes := fmt.Sprint(must(Folder(party, p.Pool))); !strings.Contains(notes, "2 rated branches") {
 		t.Errorf("the operator is told %s", notes)
 	}
@@ -298,8 +297,6 @@ func TestAnUpgradedRegionWatchesTheLinesThatANewOneWould(t *testing.T) {
 	if got := [3]float64{r.Lines[0].EmergencyMW, r.Ties[0].EmergencyMW, r.Ties[1].EmergencyMW}; got != [3]float64{40, 50, 60} {
 		t.Errorf("the emergency ratings are %v", got)
 	}
-	party.Region = r
-	must(0, CheckWatched(party, p.Pool))
 }
 
 func TestEveryCopyOfAFolderIsUpgradedToTheSameVaultKey(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 
 // Opening checks a valid report that answers no update.
 func Opening(r *model.Report) error {
-	starts := []int{0, model.BidStep - model.ColdSteps, model.BidStep - model.QuickColdSteps, model.BidStep}
+	starts := []int{0, model.BidStep - model.ColdSteps, model.BidStep}
 	if r.Residuals != nil || r.Support != nil || r.Disclosure != nil || !slices.Contains(starts, r.Steps) || r.Closing || r.LargestMultiplier != 0 ||
 		r.SlopeScale != model.ColdSlopeScale && r.SlopeScale != model.WarmSlopeScale {
 		return errors.New("its opening report has values that only the answer to an update can have")

@@ -10,7 +10,7 @@ import (
 
 // Connections checks what the pool's rules make of the two ends' word on each of a region's links and ties. It takes what [HVDC] does.
 func Connections(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penalties, k ToleranceFactor) error {
-	return cmp.Or(HVDC(b, neighbours, p, k), checkWatchedTies(b, neighbours, p), checkTiltedFormat(b, p))
+	return cmp.Or(HVDC(b, neighbours, p, k), checkWatchedTies(b, neighbours))
 }
 
 // ConnectionsBorder is to [Connections] what Claim.CheckBorder is to [Result].
@@ -19,7 +19,7 @@ func ConnectionsBorder(b *model.Boundary, neighbours map[int]*model.Boundary, p 
 }
 
 // checkWatchedTies sees that the region was told truly which of its closed ties only their To ends rate.
-func checkWatchedTies(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penalties) error {
+func checkWatchedTies(b *model.Boundary, neighbours map[int]*model.Boundary) error {
 	for i := range b.Ties {
 		tie, far, _, err := b.AcrossTie(i, neighbours)
 		if err != nil || !tie.InService { // Border gives that error
@@ -30,7 +30,7 @@ func checkWatchedTies(b *model.Boundary, neighbours map[int]*model.Boundary, p g
 		if _, isFrom := model.OwnEnd(b.Buses, &b.Ties[i]); !isFrom {
 			from, to = to, from
 		}
-		if b.Islands.At(i).RatedOnlyAtTo != model.RatedOnlyAtTo(from, to, p) {
+		if b.Islands.At(i).RatedOnlyAtTo != model.RatedOnlyAtTo(from, to) {
 			return fmt.Errorf("it was told wrongly which end gives tie %d an emergency rating", tie.ID)
 		}
 	}

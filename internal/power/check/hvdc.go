@@ -63,40 +63,29 @@ func checkLinkHelp(f *model.LinkFlow, shares [2]float64, p grid.Penalties) error
 	if shares == [2]float64{} && f.HelpMW != 0 {
 		return errors.New("is said to help, though no held exchange gives way")
 	}
-	byMore, byLess, tolerance := helpGains(f, shares, p)
-	if byMore > tolerance && f.HelpMW < highMW-helpRoundingMW(f, p) {
+	byMore, byLess, tolerance := helpGains(f, shares)
+	if byMore > tolerance && f.HelpMW < highMW-helpRoundingMW(f) {
 		return errors.New("could lessen a curtailment, or split it better, by carrying more")
 	}
-	if byLess > tolerance && f.HelpMW > lowMW+helpRoundingMW(f, p) {
+	if byLess > tolerance && f.HelpMW > lowMW+helpRoundingMW(f) {
 		return errors.New("could lessen a curtailment, or split it better, by carrying less")
 	}
 	return nil
 }
 
-// helpRoundingMW is that of the sum of a link's pieces. Format 3 adds up none.
-func helpRoundingMW(f *model.LinkFlow, p grid.Penalties) float64 {
-	if p.Format3 {
-		return 0
-	}
+// helpRoundingMW is that of the sum of a link's pieces.
+func helpRoundingMW(f *model.LinkFlow) float64 {
 	return exactToleranceMW(summingRoom * (math.Abs(f.MinMW) + math.Abs(f.MaxMW)))
 }
 
 // helpGains returns the worth that a link would gain with one MW more, and with one less.
-func helpGains(f *model.LinkFlow, shares [2]float64, p grid.Penalties) (byMore, byLess, tolerance float64) {
-	const sameWorthInFormat3 = 1e-10
-	worthOf := model.SplitWorthOf
-	if p.Format3 {
-		worthOf = model.WorthOf
-	}
-	from := worthOf(shares[0])
-	gain, size := from-f.Delivered()*worthOf(shares[1]), max(math.Abs(from), 1)
-	switch {
-	case p.Format3:
-		return gain, -gain, sameWorthInFormat3 * size
-	case shares[0] == 0 || shares[1] == 0: // such a link must do its utmost, unless that is worth less than help may cost
+func helpGains(f *model.LinkFlow, shares [2]float64) (byMore, byLess, tolerance float64) {
+	from := model.SplitWorthOf(shares[0])
+	gain, size := from-f.Delivered()*model.SplitWorthOf(shares[1]), max(math.Abs(from), 1)
+	if shares[0] == 0 || shares[1] == 0 { // such a link must do its utmost, unless that is worth less than help may cost
 		return gain, -gain, model.DearestHelp / model.WorthPrice
 	}
-	roundedMW := helpRoundingMW(f, p)
+	roundedMW := helpRoundingMW(f)
 	more, less := f.HelpPrice(f.HelpMW+roundedMW), f.HelpPrice(f.HelpMW-roundedMW)
 	return gain - more/model.WorthPrice, less/model.WorthPrice - gain, relativeError * size
 }

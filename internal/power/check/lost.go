@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -24,15 +23,6 @@ func (c Claim) checkLosses() error {
 	}
 	if out.LossMW != model.Rounded(b.Losses.Published().TakenMW(), model.StepsPerUnit) {
 		return errors.New("it publishes other losses than its share")
-	}
-	return nil
-}
-
-// Tangents sees that a report's have fine parts only in a format whose programs can read those.
-func Tangents(r *model.Report, p grid.Penalties) error {
-	hasFine := func(t model.Tangent) bool { return len(t.Fine) > 0 }
-	if p.Format3 && slices.ContainsFunc(r.Ratings.Tangents.Pieces, hasFine) {
-		return errors.New("its losses have fine parts, for which the pool's format has no room")
 	}
 	return nil
 }

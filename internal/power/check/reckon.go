@@ -21,9 +21,6 @@ const (
 
 // checkInsidePrices works out a region's prices, their parts and its loads' payment again from its stand-in.
 func (c Claim) checkInsidePrices(o *grid.Outline, k ToleranceFactor) error {
-	if c.Penalties.Format3 {
-		return c.checkRanges(o, k)
-	}
 	if c.StandIn.Wiring == nil { // checkStatus rejects that
 		return nil
 	}

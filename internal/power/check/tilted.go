@@ -3,7 +3,6 @@ package check
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -61,12 +60,4 @@ func tiltedUpdate(u *model.Update) *model.Update {
 		tilted.Slices = append(tilted.Slices, s.Tilted())
 	}
 	return tilted
-}
-
-// checkTiltedFormat sees that a region is told of tilted prices only in a format whose programs can read those.
-func checkTiltedFormat(b *model.Boundary, p grid.Penalties) error {
-	if p.Format3 && b.AnyTilted() {
-		return errors.New("its take-back has tilted prices, for which the pool's format has no room")
-	}
-	return nil
 }

@@ -1,10 +1,7 @@
 package check
 
 import (
-	"math"
-
 	"tieline.dev/tieline/internal/power/dense"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
 
@@ -52,12 +49,7 @@ func RoundingOf(prices []float64) float64 { return max(1, dense.Largest(prices)/
 
 // mostPriceTolerance bounds those that grow with a region's highest price, which a neighbour's capacitor can make vast.
 // A dispatch whose rounding is more than this is not signed.
-func mostPriceTolerance(p grid.Penalties) float64 {
-	if p.Format3 {
-		return math.Inf(1)
-	}
-	return 0.004
-}
+const mostPriceTolerance = 0.004
 
 // An island's injections are added up to within SummedMW at each piece of a region, and a share of the terms'
 // sizes for the order of the additions. Thousands of those together are far less than the island's relaxation.

@@ -245,7 +245,7 @@ func (n *namedAudit) take(s Shown) error {
 	if !f.entry(s.Parts).equal(n.brief.Docket.Entries[s.Number-1]) {
 		return fmt.Errorf("named contingency %d is wrongly skipped, guarded against or graded", s.Number)
 	}
-	if f.needsRemnant(n.under) {
+	if f.needsRemnant() {
 		return fmt.Errorf("what survives named contingency %d is not shown", s.Number)
 	}
 	if at := slices.IndexFunc(s.Parts, func(part Part) bool { return part.Index == n.regionIndex }); at >= 0 {
@@ -393,7 +393,7 @@ func (n *namedAudit) visitPair(at int, events [2]*event, do visit) error {
 		sizeMW += math.Abs(x.branches[x.targets[at].index].shiftMW)
 	}
 	blur := dense.Largest(scheduled.gains...)
-	doubtMW := lastDigits*sizeMW + refinedMW(n.under, pair.Factor, blur, scheduled.flowsMW...)
+	doubtMW := lastDigits*sizeMW + refinedMW(pair.Factor, blur, scheduled.flowsMW...)
 	if pair.Factor == 0 {
 		doubtMW += faintMW
 	}

@@ -79,8 +79,6 @@ func (x *exposure) ratingMW(v *View, at int) float64 {
 	switch t := x.targets[at]; {
 	case t.index >= 0:
 		return x.rateMW(v, t.index)
-	case v.Unguarded:
-		return 0
 	case v.LineRateMW != nil:
 		return v.LineRateMW(t.id)
 	default:

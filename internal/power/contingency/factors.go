@@ -89,7 +89,7 @@ type group struct {
 // A lane is one outage of a group.
 type lane struct {
 	*branch
-	screened bool    // it is no bridge, and its factors can be told and are within mostGuarded
+	screened bool    // it is no bridge, and its factors can be told and are within maxFactor
 	fine     bool    // they take fine parts
 	largest  float64 // of those, or 0 if it is not screened
 	swing    float64 // 0 unless it counts as checked
@@ -142,10 +142,9 @@ func (v *Survey) measure(g *group) {
 		}
 		g.bounds, g.kept = make([]bound, len(v.inside.layout().lines)), map[int]*dense.Lanes{}
 		low, high := v.bound(g)
-		most := mostGuarded(v.inside.contingencies.Format3)
-		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > most }) {
+		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > maxFactor }) {
 			for i := range g.lanes {
-				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= most
+				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= maxFactor
 			}
 			low, high = v.bound(g)
 		}

@@ -104,9 +104,9 @@ func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, 
 	f.trip, f.fate = before, guarded
 	members = append(opened, leads...)
 	if before == nil || before.skeleton != s || !slices.EqualFunc(before.members, members, lost.same) {
-		f.trip = s.newTrip(members, len(opened), under.Format3)
+		f.trip = s.newTrip(members, len(opened))
 	}
-	if !f.regular || f.opensUnguarded() {
+	if !f.regular {
 		f.fate = singular
 		return f
 	}
@@ -122,11 +122,6 @@ func (f *fault) hasGraphOf(last *fault) bool {
 		return a.Index == b.Index && slices.EqualFunc(a.Members, b.Members, sameEnds) && slices.EqualFunc(a.Pieces, b.Pieces, samePiece)
 	}
 	return last != nil && slices.EqualFunc(f.parts, last.parts, samePart) && slices.EqualFunc(f.busy, last.busy, slices.Equal)
-}
-
-// opensUnguarded reports whether a regular fault loses a line of an unguarded region.
-func (f *fault) opensUnguarded() bool {
-	return slices.ContainsFunc(f.opened, func(k lost) bool { return f.parts[k.part].Unguarded && !k.branch.tie })
 }
 
 // tieOrBlank returns one of the closed ties that the region at an index owns, or else a branch that has only that index.
@@ -274,7 +269,7 @@ func (g Graph) reach(from int, isOpen []bool) []int {
 }
 
 // newTrip takes n branches that open, and then some leads.
-func (s *Skeleton) newTrip(members []lost, n int, format3 bool) *trip {
+func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	for i, k := range members {
 		if !k.branch.tie {
 			members[i].branch = s.newBranch(k.branch.regionIndex, k.Line)
@@ -289,7 +284,7 @@ func (s *Skeleton) newTrip(members []lost, n int, format3 bool) *trip {
 		return t
 	}
 	solve := t.solve
-	if !format3 && slices.ContainsFunc(opened, func(k lost) bool { return sparse.Stiff(k.branch.mwPerRad) }) {
+	if slices.ContainsFunc(opened, func(k lost) bool { return sparse.Stiff(k.branch.mwPerRad) }) {
 		solve = t.solveWide
 	}
 	if !solve() {
@@ -297,7 +292,7 @@ func (s *Skeleton) newTrip(members []lost, n int, format3 bool) *trip {
 	}
 	factor := t.tieFactor()
 	t.doubted = t.doubted || !within(MostFactor, factor)
-	t.regular = within(mostGuarded(format3), factor) && !(format3 && t.doubted)
+	t.regular = within(maxFactor, factor)
 	if len(t.leads) > 0 {
 		t.measureLeads()
 	}
@@ -486,11 +481,9 @@ func (f *fault) partOf(regionIndex int) *Part {
 	return nil
 }
 
-// countIn adds the fault to the count of the region at an index, if that is the first which has a part and is not unguarded.
-// If all those are unguarded, it goes to the first of them.
+// countIn adds the fault to the count of the region at an index, if that is the first which has a part.
 func (f *fault) countIn(n *Count, regionIndex int) {
-	first := slices.IndexFunc(f.parts, func(part Part) bool { return !part.Unguarded })
-	if f.parts[max(first, 0)].Index != regionIndex {
+	if f.parts[0].Index != regionIndex {
 		return
 	}
 	switch {
@@ -505,9 +498,6 @@ func (f *fault) countIn(n *Count, regionIndex int) {
 
 // WithNamed adds a region's count of named contingencies to that of its single ones.
 func (n Count) WithNamed(named Count) Count {
-	if n.Unguarded {
-		return Count{Singular: named.Checked + named.Skipped + named.Singular, Unguarded: true}
-	}
 	return n.plus(named)
 }
 

@@ -13,16 +13,15 @@ type Flows struct {
 	Give
 	// Elsewhere says that the pool has a contingency that is not one of the region's lines.
 	Elsewhere bool
-	Flooded   bool // as in a View
 	Search
 }
 
 // Screen returns the worst outages inside the region, for each line that they leave nearly full.
-func (v *Survey) Screen(f Flows) []Finding { return v.screen(f, isScreened, plain, false) }
+func (v *Survey) Screen(f Flows) []Finding { return v.screen(f, isScreened, false) }
 
 // breaches is Screen for a check, which has no use for a pair that is within its rating and its line's overload.
 func (v *Survey) breaches(f Flows, counts func(*lane) bool) []Finding {
-	return v.screen(f, counts, surelyPlain, true)
+	return v.screen(f, counts, true)
 }
 
 func isScreened(o *lane) bool { return o.screened }
@@ -38,7 +37,7 @@ type screening struct {
 }
 
 // screen looks at those of the survey's outages that count.
-func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyOver bool) (found []Finding) {
+func (v *Survey) screen(f Flows, counts func(*lane) bool, onlyOver bool) (found []Finding) {
 	order := v.inside.layout().lines
 	s := &screening{Flows: f, lines: make([]worst, len(v.lines)), sizeMW: make([]float64, len(order)), floorMW: make([]float64, len(order))}
 	for l, line := range v.lines {
@@ -47,9 +46,6 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyO
 			continue
 		}
 		s.lines[l] = *newWorst(f.Give, line.id, f.RatesMW[l]).after(f.Search, v.inside.equivalent.Region)
-		if f.Flooded {
-			s.lines[l].picks = ifFlooded
-		}
 		if onlyOver {
 			s.lines[l].floorMW = s.lines[l].fullMW
 		}
@@ -201,7 +197,7 @@ func (v *Survey) refinedMW(f Flows, n Name) float64 {
 	if !inner {
 		return 0
 	}
-	return refinedMW(v.inside.contingencies, v.factor(k, l), v.lane(k).blur(), f.MW[k])
+	return refinedMW(v.factor(k, l), v.lane(k).blur(), f.MW[k])
 }
 
 // CheckRounded is Check for the outputs as they are published, and the outages that count as checked.

@@ -13,11 +13,10 @@ import (
 // A Part is all that others need of one region to work out a named contingency. It follows from the network and
 // the idle buses that the region has signed, so the replicas make it, and the region or its auditors check it.
 type Part struct {
-	Index     int      // of the region
-	Unguarded bool     // as in its view
-	Members   []Member // its lines in service, its leads, and then the closed ties that it owns
-	Pieces    []Piece
-	Pickups   []Pickup // by member, if the contingency has generators
+	Index   int      // of the region
+	Members []Member // its lines in service, its leads, and then the closed ties that it owns
+	Pieces  []Piece
+	Pickups []Pickup // by member, if the contingency has generators
 }
 
 // A Member is one of a named contingency's branches, or the lead of one of its units. Of a tie it has only the number and the flow.
@@ -175,7 +174,7 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 		_, h.capacitiesMW = in.inject(v.Capacities, nil)
 	}
 	for _, c := range in.cuts() {
-		part := Part{p.regionIndex, v.Unguarded, slices.Clip(c.members), slices.Clone(c.pieces), nil}
+		part := Part{p.regionIndex, slices.Clip(c.members), slices.Clone(c.pieces), nil}
 		for _, bus := range busy {
 			if k := c.pieceOf[bus]; k > 0 {
 				part.Pieces[k-1].Busy = true
@@ -188,7 +187,7 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 	for _, tie := range p.skeleton.ties[p.regionIndex] {
 		for _, number := range namedWith[tie.id] {
 			part := h.parts[number]
-			h.parts[number] = Part{p.regionIndex, v.Unguarded, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, nil}
+			h.parts[number] = Part{p.regionIndex, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, nil}
 		}
 	}
 	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
@@ -254,7 +253,8 @@ func (h *Hidden) code(c *wire.Coder) {
 func (part *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &part.Index)
 	hasFineTerms := func(m Member) bool { return len(m.FineTerms) > 0 }
-	withFineTerms := c.BoolAndMore(&part.Unguarded, slices.ContainsFunc(part.Members, hasFineTerms))
+	withFineTerms := slices.ContainsFunc(part.Members, hasFineTerms)
+	c.Bool(&withFineTerms)
 	wire.Each(c, &part.Members, grid.MaxMembers, func(c *wire.Coder, m *Member) {
 		m.Line.Code(c)
 		wire.Uint(c, &m.Ends[0])

@@ -32,7 +32,7 @@ type Capacities []Capacity
 const MaxCapacityMW = 100 * grid.MaxMW
 
 // leastSurviving is a share of an island's capacity. What survives a contingency is a difference, so it has the rounding of the whole.
-// A contingency that leaves less has a fleet of its own: see remnant.go. Format 3 skips it.
+// A contingency that leaves less has a fleet of its own: see remnant.go.
 const leastSurviving = 1e-10
 
 // Valid checks those of a sender who may be hostile.

@@ -12,8 +12,8 @@ import (
 // is worked out again with its remnant, which is the fleet of just the units that survive it. Nothing is then subtracted.
 
 // needsRemnant takes a fault that may be nil.
-func (f *fault) needsRemnant(under grid.Contingencies) bool {
-	return f != nil && !under.Format3 && !f.survives() && f.fleet.without == 0
+func (f *fault) needsRemnant() bool {
+	return f != nil && !f.survives() && f.fleet.without == 0
 }
 
 // scaleMW is what rounding is measured against, in an island of some capacity.
@@ -52,7 +52,7 @@ func (c *Screener) findRemnants(before []*fault) {
 	n := &c.named
 	n.remnants = nil
 	for i, f := range n.all {
-		if !f.needsRemnant(c.contingencies) {
+		if !f.needsRemnant() {
 			continue
 		}
 		remnant := c.skeleton.solveFleet(func(j int) []float64 { return n.sources[j].exposure().remnantMW(f.number) })
@@ -69,9 +69,6 @@ func (c *Screener) findRemnants(before []*fault) {
 
 // openRemnants sees that each of a docket's is for another contingency, and shows only what it commits to.
 func (a *Audit) openRemnants(remnants []Fleet) error {
-	if len(remnants) > 0 && a.under.Format3 {
-		return errors.New("format 3 has only one fleet")
-	}
 	last := 0
 	for _, r := range remnants {
 		if r.Without <= last {

@@ -98,3 +98,8 @@ func TestAReplicaOpensABreakerOnceForAllItsAudits(t *testing.T) {
 		t.Errorf("a replica takes %d solves for a gain of %v, and an agent %d for %v", -*replica.budget, ours[0].gain, -*agent.budget, theirs[0].gain)
 	}
 }
+
+// giveOf is that of pairs which give way only by their lines' overloads.
+func giveOf(overMW func(line int) float64) Give {
+	return Give{OverMW: overMW, RelaxationMW: func(int, int, float64) float64 { return 0 }}
+}

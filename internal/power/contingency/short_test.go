@@ -25,7 +25,7 @@ func TestAFineCouplingOfMoreThanRoundingMakesALossSingular(t *testing.T) {
 	}
 	for fine, fits := range map[float64]bool{-1e-16: true, 1e-14: false} {
 		m := Member{Line: Line{Branch: 1, MWPerRad: 5e6}, Couplings: []float64{1 - 1e-5}, FineCouplings: []float64{fine}}
-		if regular := s.newTrip([]lost{{Member: &m}}, 1, false).regular; regular != fits {
+		if regular := s.newTrip([]lost{{Member: &m}}, 1).regular; regular != fits {
 			t.Errorf("with a fine part of %v, regular is %v", fine, regular)
 		}
 	}

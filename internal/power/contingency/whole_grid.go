@@ -13,7 +13,6 @@ import (
 // many digits as it has before its point, and prices and overloads that it has magnified then miss their tolerances.
 // A central solve has every region's lines. It works out such a factor again from those, to the last digit.
 
-// Format 3 has neither of these bounds.
 const (
 	// MostRoundedFactor is the largest that a dispatch takes from the equivalents.
 	MostRoundedFactor = 100
@@ -29,18 +28,18 @@ const heldRoundingMW = 1.2e-7
 const equivalentDigits = 2e-14
 
 // refinedBy is how far a pair's factors by the equivalents may be from those by the whole grid. It takes the largest of them.
-func refinedBy(under grid.Contingencies, factor, blur float64) float64 {
-	if under.Format3 || within(MostRoundedFactor/2, factor) {
+func refinedBy(factor, blur float64) float64 {
+	if within(MostRoundedFactor/2, factor) {
 		return 0
 	}
 	return equivalentDigits * max(math.Abs(blur), math.Abs(factor)) * math.Abs(factor)
 }
 
 // refinedMW is the same for its flow. It takes those of the lost branches.
-func refinedMW(under grid.Contingencies, factor, blur float64, lostMW ...float64) (mw float64) {
+func refinedMW(factor, blur float64, lostMW ...float64) (mw float64) {
 	for _, flowMW := range lostMW {
-		mw += refinedBy(under, factor, blur) * math.Abs(flowMW)
-		if !under.Format3 && !within(MostHeldFactor/2, factor) {
+		mw += refinedBy(factor, blur) * math.Abs(flowMW)
+		if !within(MostHeldFactor/2, factor) {
 			mw += 2 * heldRoundingMW * math.Abs(factor)
 		}
 	}
@@ -50,8 +49,8 @@ func refinedMW(under grid.Contingencies, factor, blur float64, lostMW ...float64
 // shareTolerance is how far each share of a named contingency's pair may be off. It takes the largest of them.
 // Unless its gains were sharpened, they also have the rounding of the skeleton's solve, which a very short line magnifies.
 // So they get what one branch's factor does.
-func shareTolerance(under grid.Contingencies, factor, blur float64) float64 {
-	tolerance := refinedBy(under, factor, blur)
+func shareTolerance(factor, blur float64) float64 {
+	tolerance := refinedBy(factor, blur)
 	if tolerance > 0 && within(1/sharpShare, blur) {
 		tolerance += blurred(signedFactor, factor, blur)
 	}

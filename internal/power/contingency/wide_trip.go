@@ -63,8 +63,7 @@ func (s *Skeleton) wideAngles(k lost) sparse.Vector {
 }
 
 func (in *Inside) hasFineTerms(k int) bool {
-	needed := sparse.Stiff(in.lines[k].MWPerRad) && !in.contingencies.Format3
-	return needed && in.alone() != nil && in.linked() != nil
+	return sparse.Stiff(in.lines[k].MWPerRad) && in.alone() != nil && in.linked() != nil
 }
 
 // fineTerms are what a stiff line's terms lack, for the links to give the very angles that the region's own lines do. When all

@@ -16,8 +16,6 @@ type Contingencies struct {
 	All      bool
 	Branches []int              // ascending, and empty if All
 	Named    []NamedContingency // which are guarded against as well; JSON has them in the Market
-	// Format3 keeps that format's rules for which named contingencies are guarded against. It is no setting, but follows from the roster.
-	Format3 bool
 }
 
 // On reports whether there is any contingency.
@@ -44,7 +42,7 @@ func (c Contingencies) HasOutage(outage int) bool {
 // Equal reports whether two sets of contingencies are the same.
 func (c Contingencies) Equal(other Contingencies) bool {
 	sameSingles := c.All == other.All && slices.Equal(c.Branches, other.Branches)
-	return sameSingles && SameNamed(c.Named, other.Named) && c.Format3 == other.Format3
+	return sameSingles && SameNamed(c.Named, other.Named)
 }
 
 // MarshalJSON implements json.Marshaler.

@@ -25,15 +25,8 @@ type Market struct {
 	ReserveRules
 }
 
-// WithFormat3 returns the market under the rules of format 3, or else under the newest.
-func (m Market) WithFormat3(old bool) Market {
-	m.Penalties.Format3, m.Contingencies.Format3 = old, old
-	return m
-}
-
-// Equal reports whether two markets have the same settings, in whatever formats.
+// Equal reports whether two markets have the same settings.
 func (m Market) Equal(other Market) bool {
-	m, other = m.WithFormat3(false), other.WithFormat3(false)
 	m.OffersLimited = other.OffersLimited
 	return m.RampMinutes == other.RampMinutes && m.Penalties == other.Penalties && m.ReserveRules.Equal(other.ReserveRules) &&
 		m.Contingencies.Equal(other.Contingencies) && slices.EqualFunc(m.Interfaces, other.Interfaces, Interface.Equal)
@@ -54,15 +47,13 @@ type Penalties struct {
 	ContingencyPriceCap float64 `json:"contingency_price_cap,omitempty"`
 	// LossPriceCap is for an island's losses that are not the sum of their tangents. A pool has losses only if it has this.
 	LossPriceCap float64 `json:"loss_price_cap,omitempty"`
-	// Format3 keeps that format's rules for links, losses and what a dispatch lists. It is no setting, but follows from the roster.
-	Format3 bool `json:"-"`
-	// OffersLimited says that the pool has an offer cap or floor, so that no member may make a flow firm on its own word. It follows from the roster too.
+	// OffersLimited says that the pool has an offer cap or floor, so that no member may make a flow firm on its own word. It is no setting, but follows from the roster.
 	OffersLimited bool `json:"-"`
 }
 
 // AllHard reports whether no limit has a price.
 func (p Penalties) AllHard() bool {
-	return p == Penalties{Format3: p.Format3, OffersLimited: p.OffersLimited}
+	return p == Penalties{OffersLimited: p.OffersLimited}
 }
 
 // MaxPenalty bounds a penalty price, as it does an offer.

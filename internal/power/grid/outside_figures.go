@@ -89,7 +89,7 @@ func (r *Region) StatedInterchange() (list []Interchange) {
 
 // TakesRulings reports whether the region shares an outside network or a link to one with other members, and the pool rules on their figures.
 func (r *Region) TakesRulings() bool {
-	if r.Penalties.Format3 || len(r.Outside)+len(r.OutsideLinks) > MaxInterchange {
+	if len(r.Outside)+len(r.OutsideLinks) > MaxInterchange {
 		return false
 	}
 	return len(r.OutsideLinks) > 0 || len(r.Outside) > 0 && slices.ContainsFunc(r.Ties, func(t Tie) bool { return IsEquivalent(t.ID) })

@@ -12,7 +12,7 @@ func codeIfAny(c *wire.Coder, list *[]float64, limit int) {
 	codeUnlessZero(c, limit, func() bool { return len(*list) == 0 }, func() { wire.Each(c, list, limit, codeMostlyZero) })
 }
 
-// codeUnlessZero codes a field that format 3 lacks, just before a list with some limit. It codes nothing
+// codeUnlessZero codes a rare field, just before a list with some limit. It codes nothing
 // if the field is zero, and otherwise begins with a count that the list cannot have.
 func codeUnlessZero(c *wire.Coder, limit int, isZero func() bool, code func()) {
 	mark := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(limit+1))

@@ -36,10 +36,10 @@ func (f *Frozen) GuessAt(at int) Guess {
 	return f.Guesses[at]
 }
 
-// codeFlagsAndCuts codes only the flags if there are no cuts, as format 3 does.
-func codeFlagsAndCuts(c *wire.Coder, cuts *Cuts, elsewhere, flooded *bool) {
+// codeFlagsAndCuts takes one byte if there are no cuts.
+func codeFlagsAndCuts(c *wire.Coder, cuts *Cuts, elsewhere *bool) {
 	some := len(*cuts) > 0
-	c.Flags(elsewhere, flooded, &some)
+	c.Flags(elsewhere, &some)
 	if !some {
 		return
 	}

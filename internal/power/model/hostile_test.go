@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -57,7 +56,6 @@ func TestHostileBoundaryValuesAreInvalid(t *testing.T) {
 		"a wild price":                  func(b *Boundary) { b.Prices[0] = wild },
 		"no flow for its interface":     func(b *Boundary) { b.InterfaceLinesMW = nil },
 		"a wild flow for its interface": func(b *Boundary) { b.InterfaceLinesMW[0] = wild },
-		"a breach, though guarded":      func(b *Boundary) { b.Breaches = []contingency.Breach{{Line: 1, Outage: 2, OverMW: 1}} },
 		"two supplies at one tie":       func(b *Boundary) { b.Ratings.Supplies = make(Supplies, 2) },
 		"a negative relaxation":         func(b *Boundary) { b.RelaxationMW = -1e-6 },
 	})

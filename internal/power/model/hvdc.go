@@ -88,7 +88,7 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 	}
 	f.InService = true
 	f.MinMW, f.MaxMW = tightest(grid.Reach{LowMW: from.MinMW, HighMW: from.MaxMW}, grid.Reach{LowMW: to.MinMW, HighMW: to.MaxMW})
-	if reaches := reachesOf(ends, p); len(reaches) > 0 {
+	if reaches := reachesOf(ends); len(reaches) > 0 {
 		lowMW, highMW := tightest(reaches[0], reaches[len(reaches)-1])
 		f.MinMW, f.MaxMW = f.clip(lowMW), f.clip(highMW)
 	}
@@ -110,14 +110,12 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 
 // reachesOf lists where each end says that the link can get to, limits aside. With an end absent that is what that
 // end last signed, since its held injections balance there, or as near as the other's ramp rate allows.
-func reachesOf(ends [2]LinkEnd, p grid.Penalties) (reaches []grid.Reach) {
+func reachesOf(ends [2]LinkEnd) (reaches []grid.Reach) {
 	for side, end := range ends {
 		switch far := ends[1-side]; {
 		case end.Held == nil && far.Held != nil:
 			mw := far.Held.MW
-			if p.Format3 {
-				mw = end.Stated.InForceMW
-			} else if reach := end.Stated.Reach; reach.Bounded {
+			if reach := end.Stated.Reach; reach.Bounded {
 				mw = min(max(mw, reach.LowMW), reach.HighMW)
 			}
 			reaches = append(reaches, grid.Reach{LowMW: mw, HighMW: mw})
@@ -144,7 +142,7 @@ func tightest(a, b grid.Reach) (lowMW, highMW float64) {
 // reliefFor is that of a bus at which a link must inject so much.
 func reliefFor(mw float64, p grid.Penalties) Relief {
 	switch {
-	case math.Abs(mw) <= snapMW && !p.Format3: // it is rounding, and Published could not tell its two limits apart
+	case math.Abs(mw) <= snapMW: // it is rounding, and Published could not tell its two limits apart
 	case mw < 0 && p.ShortagePrice > 0:
 		return Relief{HighMW: -mw, Price: p.ShortagePrice}
 	case mw > 0 && p.SurplusPrice > 0:

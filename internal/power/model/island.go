@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -36,9 +35,9 @@ type IslandTie struct {
 	RatedOnlyAtTo bool
 }
 
-// RatedOnlyAtTo is that of a closed tie whose ends give these ratings. Format 3 has no room for it.
-func RatedOnlyAtTo(from, to Rating, p grid.Penalties) bool {
-	return !p.Format3 && from.EmergencyMW == 0 && to.EmergencyMW > 0
+// RatedOnlyAtTo is that of a closed tie whose ends give these ratings.
+func RatedOnlyAtTo(from, to Rating) bool {
+	return from.EmergencyMW == 0 && to.EmergencyMW > 0
 }
 
 // codeRated codes nothing unless the tie is rated so. It then codes a number that no supply is.

@@ -13,7 +13,7 @@ import (
 // pool's ruling on them: see grid.Rule. A report echoes the ruling that it was made under, and an
 // opening one was made under none. So a holder takes one more round whenever its ruling changes.
 //
-// Format 3 has none of this, so each of these fields is left out while it is zero.
+// Most pools have none of this, so each of these fields is left out while it is zero.
 
 var errOutside = errors.New("the figures for networks outside the pool are out of range")
 

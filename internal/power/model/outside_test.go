@@ -41,12 +41,3 @@ func TestBoundaryValuesWithAnotherRulingDoNotRepeatTheirSlice(t *testing.T) {
 		t.Error("a region could choose what its ties leave out of the settlement")
 	}
 }
-
-func TestADisclosureOfFormat3HasNoOutsideNetwork(t *testing.T) {
-	data := &grid.Region{Outside: []grid.Outside{{ID: 9}}, Ties: []grid.Tie{{Branch: grid.Branch{ID: grid.FirstEquivalent}}}}
-	for _, data.Penalties.Format3 = range []bool{false, true} {
-		if (&Report{Disclosure: DisclosureOf(data)}).TellsOfOutside() == data.Penalties.Format3 {
-			t.Errorf("with format 3 %t, the disclosure has %v", data.Penalties.Format3, DisclosureOf(data).Outside)
-		}
-	}
-}

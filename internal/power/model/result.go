@@ -17,7 +17,7 @@ type Result struct {
 	Points LossPoints
 }
 
-// LossPoints go by the lines of a region's wiring, and then by its ties. They are empty if it has no losses, and under format 3.
+// LossPoints go by the lines of a region's wiring, and then by its ties. They are empty if it has no losses.
 type LossPoints struct{ Resistances, MW []float64 }
 
 // code must come just before the priced lines.

@@ -27,11 +27,9 @@ type Tangent struct {
 	WeightMW float64 // what its lines lose at their points
 	Terms    []Term  // of its lines
 	// Fine has the further digits of each term, if any is stiff. The terms at a breaker's two ends cancel but for
-	// what the other lines add, which a float64 of that size cannot hold. Format 3 has none.
+	// what the other lines add, which a float64 of that size cannot hold.
 	Fine []float64
 	Ties []TieWeight // ascending
-	// A bus's factor is what each MW that it injects adds to the entry. Format 3 states the least and the most in the piece.
-	LowFactor, HighFactor float64
 }
 
 // AllTerms lists the terms, and then their fine parts as further terms.
@@ -151,11 +149,11 @@ func (r *Report) keepsIntakes(earlier *Report) bool {
 func (t *Tangents) Equal(other *Tangents) bool {
 	return slices.Equal(t.TieSlopes, other.TieSlopes) && slices.EqualFunc(t.Pieces, other.Pieces, func(a, b Tangent) bool {
 		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms) && slices.Equal(a.Ties, b.Ties) &&
-			slices.Equal(a.Fine, b.Fine) && a.LowFactor == b.LowFactor && a.HighFactor == b.HighFactor
+			slices.Equal(a.Fine, b.Fine)
 	})
 }
 
-var errTangents = errors.New("each piece that has losses needs sane weights and factors, and terms and ties of its own, and each tie a sane slope")
+var errTangents = errors.New("each piece that has losses needs sane weights, and terms and ties of its own, and each tie a sane slope")
 
 // validateRanges checks the tangents of a region with so many boundary buses and ties, from a sender who may be hostile.
 func (t *Tangents) validateRanges(buses, ties int) error {
@@ -172,9 +170,6 @@ func (t *Tangents) validateRanges(buses, ties int) error {
 		}
 		isFine := func(x Term, fine float64) bool { return x.MWPerRad+fine == x.MWPerRad }
 		if len(p.Fine) > 0 && !slices.EqualFunc(p.Terms, p.Fine, isFine) {
-			return errTangents
-		}
-		if p.LowFactor > 0 || p.HighFactor < 0 || !dense.Within(MaxSlope, p.LowFactor, p.HighFactor) { // a boundary bus's is 0
 			return errTangents
 		}
 		last = p.Bus
@@ -259,8 +254,6 @@ func (t *Tangents) Code(c *wire.Coder) {
 			wire.Uint(c, &w.Bus)
 			c.Float(&w.MW)
 		})
-		c.Float(&p.LowFactor)
-		c.Float(&p.HighFactor)
 	})
 	wire.Each(c, &t.TieSlopes, MaxTies, codeMostlyZero)
 }

@@ -22,18 +22,6 @@ func (t *TakeBack) validTilted() bool {
 	return fits && sane && validFine(t.FineTilted, t.Tilted)
 }
 
-// AnyTilted reports whether any of the boundary's tilted prices is stated. Format 3 has no room for those.
-func (b *Boundary) AnyTilted() bool {
-	ofSum := func(s PricedSum) bool { return s.Back != nil && s.Back.TiltedShadow != 0 }
-	ofPiece := func(p PieceLosses) bool {
-		return !dense.Within(0, p.TiltedPrice, p.Own.TiltedPrice, p.Below.TiltedPrice)
-	}
-	if b.Losses != nil && slices.ContainsFunc(b.Losses.Pieces, ofPiece) {
-		return true
-	}
-	return b.Back.HasTilted() || slices.ContainsFunc(b.Sums, ofSum)
-}
-
 // Tilted returns that copy of valid boundary values that have tilted prices, or of their Border.
 func (b Boundary) Tilted() *Boundary {
 	b.Back, b.Pricing, b.Losses = b.Back.tilted(), b.Pricing.tilted(), b.Losses.tilted()

@@ -45,7 +45,7 @@ func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
 				if err := wire.Decode(wire.Encode(answer), &sent); err != nil {
 					t.Fatal(err)
 				}
-				err = errors.Join(ValidateReport(&sent, e, false), check.Answer(from, slice, &sent))
+				err = errors.Join(ValidateReport(&sent, e), check.Answer(from, slice, &sent))
 			}
 			if reports = append(reports, answer); err != nil {
 				t.Fatalf("seed %d, closing from round %d, round %d: %v", seed, firstClosing, round, err)

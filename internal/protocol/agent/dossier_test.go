@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -61,16 +60,6 @@ func TestAReportWithoutAResultListsNoHeaders(t *testing.T) {
 	b.play()
 	if rep := b.run.Reports[0]; rep.Result != nil || len(rep.Uncertified) > 0 {
 		t.Errorf("the first answer has a result: %t; it lists %d headers", rep.Result != nil, len(rep.Uncertified))
-	}
-}
-
-func TestAResultListsNoHeadersUnderFormat3(t *testing.T) {
-	b := startedIn(t, pooltest.New(4, 3).InFormat(3))
-	b.admit()
-	b.open()
-	b.send(2, b.update(inTurn(2, 2)))
-	if listed := b.close().run.Reports[0].Uncertified; len(listed) > 0 {
-		t.Errorf("the result lists %d headers, which format 3 has no place for", len(listed))
 	}
 }
 

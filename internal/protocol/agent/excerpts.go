@@ -63,7 +63,7 @@ func (l *line) handBackSlice(d *delivery, to pool.Party) {
 }
 
 func (l *line) handBack(x *signed.Excerpt, to pool.Party) {
-	if roster := l.roster(); roster.Format >= 4 && x.Header.Roster == roster.Hash && x.Header.Leader != to.ID {
+	if x.Header.Roster == l.roster().Hash && x.Header.Leader != to.ID {
 		l.out.Post(to, x)
 	}
 }

@@ -43,7 +43,7 @@ func (a *Agent) keepShared(inForce pool.Hash) {
 		f := &piece.Final
 		own := slices.IndexFunc(f.Inclusions, func(o dispatch.Inclusion) bool { return o.Leaf.Region == a.self.ID })
 		if f.Header.Update == inForce && own >= 0 {
-			a.shared = []*Shared{{inForce, dispatch.ListedElsewhere(&f.Inclusions[own].Boundary, f.Inclusions)}}
+			a.shared = []*Shared{{inForce, dispatch.ListedElsewhere(&f.Inclusions[own].Boundary)}}
 			a.out.Put(sharedKey, a.shared[0])
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -26,20 +25,15 @@ func TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere(t *testing.T) {
 		over(model.InterfaceSum, 5, 1, 9, 0),
 		over(model.RatingSum, 12, -1, 7, 0), // it is full, but not over
 	}
-	flooded := []Inclusion{{Boundary: model.Boundary{Region: 2, Breaches: []contingency.Breach{{Line: 11, Outage: 31, OverMW: 7}, {Line: 99, Outage: 31, OverMW: 8}}}}}
-	flooded = append(flooded,
-		Inclusion{Boundary: model.Boundary{Region: 1, Breaches: []contingency.Breach{{Line: 10, Outage: 31, OverMW: 6}}}}, // its own
-		Inclusion{Boundary: model.Boundary{Region: 3, Breaches: []contingency.Breach{{Line: 98, Outage: 31, OverMW: 9}}}}) // on no tie
-	if parts := ListedElsewhere(b, flooded); len(parts) != 2 {
+	if parts := ListedElsewhere(b); len(parts) != 2 {
 		t.Errorf("%d regions are said to list its overloads", len(parts))
 	}
 	want := []Violation{
 		{Kind: Overload, Branch: 11, MW: 2, Price: 500, Region: 2},
-		{Kind: Overload, Branch: 11, Contingency: 30, MW: 3, Region: 2}, // the branch pays for the next
-		{Kind: Overload, Branch: 11, Contingency: 31, MW: 7, Price: 400, Region: 2},
+		{Kind: Overload, Branch: 11, Contingency: 30, MW: 3, Price: 400, Region: 2},
 		{Kind: Overload, Interface: 4, MW: 5, Price: 500, Region: 9},
 	}
-	if got := Violations(grid.Penalties{LinePriceCap: 500, ContingencyPriceCap: 400}, ListedElsewhere(b, flooded)...); !slices.Equal(got, want) {
+	if got := Violations(grid.Penalties{LinePriceCap: 500, ContingencyPriceCap: 400}, ListedElsewhere(b)...); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }

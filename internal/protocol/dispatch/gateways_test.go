@@ -27,13 +27,11 @@ func TestAnAuditorFindsAHeldRegionThatLacksAGateway(t *testing.T) {
 }
 
 func TestNoRegionIsHeldAtTheLoadsOfAnOldModelOfTheOutside(t *testing.T) {
-	for _, format := range []int{3, 4} {
-		p := pooltest.New(4, 2).InFormat(format)
-		last := p.Save().Head
-		p.Rotate(pool.Agent(2), func(m *pool.Member) { m.OutsideModel = "new" })
-		if holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{2, 4}); holding.Keeps(2) || !holding.Keeps(4) {
-			t.Error("the stand-in of region 2 should lapse, and no other")
-		}
+	p := pooltest.New(4, 2)
+	last := p.Save().Head
+	p.Rotate(pool.Agent(2), func(m *pool.Member) { m.OutsideModel = "new" })
+	if holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{2, 4}); holding.Keeps(2) || !holding.Keeps(4) {
+		t.Error("the stand-in of region 2 should lapse, and no other")
 	}
 }
 

@@ -5,10 +5,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
-	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // A spoiled copy must fail as it arrives, so that the auditor asks another replica and does not decline.
@@ -47,60 +45,12 @@ func TestAMalformedStandInThatWasSavedIsNotOpened(t *testing.T) {
 	pooltest.WantError(t, pooltest.ErrorOf(held.Open(holding, &dispatch.Inclusion{Leaf: part.Leaf()})), "must be empty")
 }
 
-func TestAStandInLapsesWithTheInterfacesThatItCouldLimit(t *testing.T) {
-	p := pooltest.New(7, 3).InFormat(3)
-	amend := func(a *pool.Amendment) {
-		r := p.Pool.Current()
-		a.Version, a.Parent = r.Version+1, r.Hash
-		for _, m := range r.Agents {
-			a.Add(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(a.Digest())})
-		}
-		var err error
-		if p.Pool, err = p.Pool.Amend(a); err != nil {
-			t.Fatal(err)
-		}
-	}
-	draw := func(interfaces ...grid.Interface) {
-		settings := p.Pool.Current().Settings
-		settings.Market.Interfaces = interfaces
-		amend(&pool.Amendment{Settings: &settings})
-	}
-	over := func(id, region int) grid.Interface {
-		return grid.Interface{ID: id, Branches: p.Pool.Current().Member(pool.Agent(region)).Territory.Lines[:1]}
-	}
-	unshared, own, anothers := over(1, 1), over(2, 4), over(3, 6)
-	amend(&pool.Amendment{Remove: []int{1}})
-	draw(unshared, own, anothers)
-	last := p.Save().Head
-	for name, c := range map[string]struct {
-		left  []grid.Interface
-		keeps bool
-	}{
-		"another's":            {[]grid.Interface{unshared, own}, true},
-		"its own":              {[]grid.Interface{unshared, anothers}, false},
-		"one that is nobody's": {[]grid.Interface{own, anothers}, false},
-	} {
-		draw(c.left...)
-		if holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{4}); holding.Keeps(4) != c.keeps {
-			t.Errorf("once %s is gone, it is kept: %v", name, !c.keeps)
-		}
-	}
-}
-
 func TestAReaderRejectsFalseFiguresOfAnAbsentRegion(t *testing.T) {
 	for want, alter := range map[string]func(*dispatch.Part){
 		"absent region 4: ": func(part *dispatch.Part) { part.Outputs.GenRevenuePerH = 1 },
-		"watched more branches": func(part *dispatch.Part) {
-			part.Listing, part.Outputs.Watched = model.Listing{Count: contingency.Count{Unguarded: true}}, 1
-		},
 	} {
-		for _, format := range []int{3, 4} {
-			if format == 4 && want == "watched more branches" {
-				continue // format 4 has no unguarded region
-			}
-			p := pooltest.New(4, 2).InFormat(format)
-			p.SaveSecure()
-			pooltest.WantError(t, p.SaveWithStatuses(func(parts []dispatch.Part) { alter(&parts[3]) }).Verify(p.Pool), want)
-		}
+		p := pooltest.New(4, 2)
+		p.SaveSecure()
+		pooltest.WantError(t, p.SaveWithStatuses(func(parts []dispatch.Part) { alter(&parts[3]) }).Verify(p.Pool), want)
 	}
 }

@@ -58,45 +58,43 @@ func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
 	absent := []int{2, 4, 5, 7}
 	for name, c := range map[string]struct {
 		amend  func(*pooltest.Pool, *pool.Amendment)
-		lapsed [2][]int // under formats 3 and 4
+		lapsed []int
 	}{
-		"a new bus":              {edit(4, func(t *pool.Territory) { t.Buses = append(t.Buses, 99) }), [2][]int{nil, nil}},
-		"a retired generator":    {edit(7, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), [2][]int{{7}, {7}}},
-		"a moved generator":      {edit(7, func(t *pool.Territory) { t.Buses, t.GenBuses[0] = append(t.Buses, 99), 99 }), [2][]int{nil, {7}}},
-		"a lost bus":             {edit(5, func(t *pool.Territory) { t.Buses = slices.Delete(t.Buses, 1, 2) }), [2][]int{{4, 5}, {5}}},
-		"a lost line":            {edit(7, func(t *pool.Territory) { t.Lines = t.Lines[1:] }), [2][]int{{7}, nil}},
-		"other prices":           {market(func(m *grid.Market) { m.ShortagePrice, m.LinePriceCap, m.RampMinutes = 1, 2, 0 }), [2][]int{nil, nil}},
-		"no more shortages":      {market(func(m *grid.Market) { m.ShortagePrice = 0 }), [2][]int{absent, nil}},
-		"no more overloads":      {market(func(m *grid.Market) { m.LinePriceCap = 0 }), [2][]int{absent, nil}},
-		"a first surplus price":  {market(func(m *grid.Market) { m.SurplusPrice = 1 }), [2][]int{absent, nil}},
-		"a neighbour leaves":     {remove(3), [2][]int{{2, 4, 5}, nil}},
-		"another region leaves":  {remove(9), [2][]int{nil, nil}},
-		"a tie to a non-member":  {edit(2, func(t *pool.Territory) { t.Ties[0].MWPerRad *= 2 }), [2][]int{{2}, nil}},
-		"a present region's own": {edit(3, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), [2][]int{nil, nil}},
-		"first contingencies":    {market(func(m *grid.Market) { m.Contingencies.All = true }), [2][]int{absent, absent}}, // it has enrolled no stand-in
+		"a new bus":              {edit(4, func(t *pool.Territory) { t.Buses = append(t.Buses, 99) }), nil},
+		"a retired generator":    {edit(7, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), []int{7}},
+		"a moved generator":      {edit(7, func(t *pool.Territory) { t.Buses, t.GenBuses[0] = append(t.Buses, 99), 99 }), []int{7}},
+		"a lost bus":             {edit(5, func(t *pool.Territory) { t.Buses = slices.Delete(t.Buses, 1, 2) }), []int{5}},
+		"a lost line":            {edit(7, func(t *pool.Territory) { t.Lines = t.Lines[1:] }), nil},
+		"other prices":           {market(func(m *grid.Market) { m.ShortagePrice, m.LinePriceCap, m.RampMinutes = 1, 2, 0 }), nil},
+		"no more shortages":      {market(func(m *grid.Market) { m.ShortagePrice = 0 }), nil},
+		"no more overloads":      {market(func(m *grid.Market) { m.LinePriceCap = 0 }), nil},
+		"a first surplus price":  {market(func(m *grid.Market) { m.SurplusPrice = 1 }), nil},
+		"a neighbour leaves":     {remove(3), nil},
+		"another region leaves":  {remove(9), nil},
+		"a tie to a non-member":  {edit(2, func(t *pool.Territory) { t.Ties[0].MWPerRad *= 2 }), nil},
+		"a present region's own": {edit(3, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), nil},
+		"first contingencies":    {market(func(m *grid.Market) { m.Contingencies.All = true }), absent}, // it has enrolled no stand-in
 	} {
-		for i, want := range c.lapsed {
-			p := pooltest.New(10, 3).InFormat(3 + i)
-			amend := func(fill func(*pooltest.Pool, *pool.Amendment)) {
-				r := p.Pool.Current()
-				a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash}
-				fill(p, a)
-				for _, m := range r.Agents {
-					a.Add(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(a.Digest())})
-				}
-				var err error
-				if p.Pool, err = p.Pool.Amend(a); err != nil {
-					t.Fatal(name, err)
-				}
+		p := pooltest.New(10, 3)
+		amend := func(fill func(*pooltest.Pool, *pool.Amendment)) {
+			r := p.Pool.Current()
+			a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash}
+			fill(p, a)
+			for _, m := range r.Agents {
+				a.Add(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(a.Digest())})
 			}
-			amend(remove(1))
-			amend(market(func(m *grid.Market) { m.RampMinutes, m.ShortagePrice, m.LinePriceCap = 5, 5000, 7000 }))
-			last := p.Save().Head
-			amend(c.amend)
-			holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, absent)
-			if lapsed := slices.DeleteFunc(slices.Clone(absent), holding.Keeps); !slices.Equal(lapsed, want) {
-				t.Errorf("%s, under format %d: the set points of %v lapse, and those of %v should", name, 3+i, lapsed, want)
+			var err error
+			if p.Pool, err = p.Pool.Amend(a); err != nil {
+				t.Fatal(name, err)
 			}
+		}
+		amend(remove(1))
+		amend(market(func(m *grid.Market) { m.RampMinutes, m.ShortagePrice, m.LinePriceCap = 5, 5000, 7000 }))
+		last := p.Save().Head
+		amend(c.amend)
+		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, absent)
+		if lapsed := slices.DeleteFunc(slices.Clone(absent), holding.Keeps); !slices.Equal(lapsed, c.lapsed) {
+			t.Errorf("%s: the set points of %v lapse, and those of %v should", name, lapsed, c.lapsed)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -31,7 +30,7 @@ func CheckLists(inclusions []Inclusion) error {
 // checkListsShared sees that a region which is present lists just what it should of another's ties, links and interfaces.
 // The inclusion has passed CheckLists, and other is valid and whole.
 func (o *Inclusion) checkListsShared(other *model.Boundary) error {
-	told := model.Boundary{Region: o.Leaf.Region, Pricing: other.Pricing, Breaches: o.Boundary.Breaches} // which other's audit holds to the flows
+	told := model.Boundary{Region: o.Leaf.Region, Pricing: other.Pricing} // which other's audit holds to the flows
 	shared := func(l model.Listing) []model.BindingSum {
 		return slices.DeleteFunc(slices.Clone(l.Sums), func(s model.BindingSum) bool {
 			_, isTie := model.FindTie(other.Ties, s.Branch)
@@ -61,26 +60,19 @@ func (o *Inclusion) checkListsShared(other *model.Boundary) error {
 
 // ListedElsewhere returns the overloads of a region's ties and interfaces that a dispatch lists under other regions, as parts
 // that have nothing else. b is that region's, and valid. A tie's figure is within sameOverloadMW of the one that is published.
-// Those that have no price are only in the neighbours' inclusions.
-func ListedElsewhere(b *model.Boundary, inclusions []Inclusion) (parts []Part) {
-	listers := map[int][]contingency.Breach{}
+func ListedElsewhere(b *model.Boundary) (parts []Part) {
+	listers := map[int]bool{}
 	for _, s := range b.Sums {
 		if s.OverMW > 0 && s.Lister != b.Region {
-			listers[s.Lister] = nil
+			listers[s.Lister] = true
 		}
 	}
 	isTie := func(branch int) bool {
 		_, is := model.FindTie(b.Ties, branch)
 		return is
 	}
-	for i := range inclusions {
-		far := &inclusions[i].Boundary
-		if far.Region != b.Region && slices.ContainsFunc(far.Breaches, func(x contingency.Breach) bool { return isTie(x.Line) }) {
-			listers[far.Region] = far.Breaches
-		}
-	}
 	for _, region := range slices.Sorted(maps.Keys(listers)) {
-		told, part := model.Boundary{Region: region, Pricing: b.Pricing, Breaches: listers[region]}, Part{Region: region}
+		told, part := model.Boundary{Region: region, Pricing: b.Pricing}, Part{Region: region}
 		part.Overloads = slices.DeleteFunc(told.Overloads(), func(v model.Overload) bool { return !isTie(v.Branch) })
 		// A pair on another's line is not the region's limit, even if the outage is the region's.
 		part.Listing.Sums = slices.DeleteFunc(told.Listing().Sums, func(s model.BindingSum) bool {

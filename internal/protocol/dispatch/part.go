@@ -43,7 +43,7 @@ type Part struct {
 	Boundary  pool.Hash // its boundary values, which only its agent and its neighbours need
 	StandIn   pool.Hash // what it leaves behind in case it is absent next
 
-	past *past.Part // see past.go
+	past past.AnyPart // see past.go
 }
 
 // CheckTerritory sees that a part speaks for exactly its own region's equipment.
@@ -59,10 +59,10 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 
 // checkOwnPrices takes a part that has prices.
 func (p *Part) checkOwnPrices(r *pool.Roster) error {
-	leads := r.Leads(p.Region)
-	if r.Format >= 4 { // an own price is published with the generator's output, which an absent region may lack
-		leads = slices.DeleteFunc(slices.Clone(leads), func(l grid.Branch) bool { return !listsGen(&p.Outputs, grid.GenOfLead(l.ID)) })
-	}
+	// An own price is published with the generator's output, which an absent region may lack.
+	leads := slices.DeleteFunc(slices.Clone(r.Leads(p.Region)), func(l grid.Branch) bool {
+		return !listsGen(&p.Outputs, grid.GenOfLead(l.ID))
+	})
 	if !slices.EqualFunc(p.Outputs.OwnPrices, leads, func(o model.OwnPrice, l grid.Branch) bool { return grid.Lead(o.Gen) == l.ID }) {
 		return fmt.Errorf("region %d does not give a price of their own to just those generators that may be lost", p.Region)
 	}
@@ -90,17 +90,17 @@ type Leaf struct {
 	Commitment                                               pool.Hash
 	Outputs, Prices, Overloads, Exchanges, Boundary, StandIn pool.Hash
 
-	past merkle.Hash // the hash of an old part, which is never sent as a leaf
+	past pastLeaf
 }
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
 	if p.IsPast() {
-		return Leaf{Region: p.Region, Covered: p.Covered, Inputs: p.Inputs, past: p.past.Leaf()}
+		return Leaf{Region: p.Region, Covered: p.Covered, Inputs: p.Inputs, past: pastLeaf{p.past.Leaf(), p.IsFormat1or2()}}
 	}
 	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, p.Commitment,
 		QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts),
-		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn, merkle.Hash{}}
+		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn, pastLeaf{}}
 }
 
 // QuantitiesDigest names what is held of a region's outputs while it is absent.
@@ -134,7 +134,7 @@ func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
 
 func (l Leaf) hash() merkle.Hash {
 	if l.isPast() {
-		return l.past
+		return l.past.hash
 	}
 	digest := pool.Digest("leaf", &l)
 	return merkle.Leaf(digest[:])
@@ -177,9 +177,9 @@ func (p *Part) Code(c *wire.Coder) {
 	if p.codePast(c) {
 		return
 	}
-	var mark [1]byte // a part of format 1 or 2 never begins with a zero
+	var mark [2]byte // see past.NewPart
 	c.Fixed(mark[:])
-	if mark[0] != 0 {
+	if mark != [2]byte{} {
 		c.Fail("the part is of an older format")
 	}
 	wire.Uint(c, &p.Region)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
@@ -13,19 +14,21 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A stand-in is made for one roster's equipment and settings. From format 4 on, one that an amendment has outdated is
+// A stand-in is made for one roster's equipment and settings. One that an amendment has outdated is
 // refitted. It keeps all that the region last signed, and takes only what that lacks from the region's enrolled stand-in.
 // The next saved dispatch names the result, which is then held like any other.
 
 // A Basis is what a stand-in is made from, in the first dispatch that has it.
 type Basis struct {
 	Signed     *model.Frozen // the region's stand-in in the last dispatch; nil if it keeps no set points
+	Past       past.StandIn  // in its place, if that dispatch is of a past format
 	Key        pool.Hash     // of its enrolled stand-in; zero if that is not needed
 	EarlierKey pool.Hash     // likewise, of the one that it had enrolled by the last dispatch
 }
 
 func (b *Basis) Code(c *wire.Coder) {
 	wire.Optional(c, &b.Signed)
+	b.Past.Code(c)
 	b.Key.Code(c)
 	b.EarlierKey.Code(c)
 }
@@ -33,11 +36,14 @@ func (b *Basis) Code(c *wire.Coder) {
 // Needs says what a Basis must have. With none of them, the region needs none.
 type Needs struct{ Signed, Key, EarlierKey bool }
 
+// FromPast reports whether the last dispatch is of a past format.
+func (g *Holding) FromPast() bool { return g.then.IsPast() }
+
 // Needs takes the interval that last covered an absent region, which is 0 unless it Keeps its part.
 func (g *Holding) Needs(region int, covered uint64) Needs {
 	enrolled := g.now.Enrolled(region) != nil
 	switch {
-	case g.now.Format < 4 || g.Keeps(region) && !g.outdates(region):
+	case g.Keeps(region) && !g.outdates(region):
 		return Needs{}
 	case covered == 0:
 		return Needs{Key: enrolled}
@@ -66,7 +72,8 @@ func (g *Holding) outdates(region int) bool {
 		return false
 	}
 	was, is := g.then.Settings.Market, g.now.Settings.Market
-	return g.enrolsAnew(region) ||
+	return g.then.IsPast() ||
+		g.enrolsAnew(region) ||
 		g.strands() ||
 		was.Contingencies.On() != is.Contingencies.On() ||
 		!losesGensAlike(g.then, g.now, region) ||
@@ -100,11 +107,6 @@ func (g *Holding) changesLimits() bool {
 		!slices.EqualFunc(was.Interfaces, is.Interfaces, grid.Interface.Equal)
 }
 
-func losesNeighbour(then, now *pool.Roster, agent pool.Party) bool {
-	hasLeft := func(far int) bool { return then.Member(pool.Agent(far)) != nil && now.Member(pool.Agent(far)) == nil }
-	return slices.ContainsFunc(then.Member(agent).Neighbours(), hasLeft)
-}
-
 func (g *Holding) enrolsAnew(region int) bool {
 	was, is := g.then.Enrolled(region), g.now.Enrolled(region)
 	if is != nil {
@@ -133,7 +135,7 @@ func refittable(then, now *pool.Roster, region int) bool {
 		l := has.Link(old.ID)
 		return l == nil || l.Buses() != old.Buses() || l.Across(region) != old.Across(region)
 	}
-	return !then.IsPast() &&
+	return !then.IsFormat1or2() && // their stand-ins had no network
 		Subset(had.Buses, has.Buses) &&
 		!slices.ContainsFunc(has.Buses, wasAnothers) &&
 		!movesGen(then, now, was.Party) &&
@@ -153,6 +155,10 @@ func sameOutside(was, is *pool.Member) bool {
 // Refit returns the part and the stand-in of an absent region that Needs a basis. kept is its part
 // of the last dispatch, or has just its number. The caller must have compared the digest of the signed stand-in.
 func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
+	b, err := b.withPastRead()
+	if err != nil {
+		return kept, nil, err
+	}
 	needs := g.Needs(kept.Region, kept.Covered)
 	if needs != (Needs{b.Signed != nil, !b.Key.IsZero(), !b.EarlierKey.IsZero()}) ||
 		needs.EarlierKey && pool.StandInKeyDigest(b.EarlierKey) != g.then.Enrolled(kept.Region).KeyDigest {

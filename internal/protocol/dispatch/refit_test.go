@@ -148,16 +148,15 @@ func TestATieToARegionWithNoStandInMustBeDeclaredOpen(t *testing.T) {
 		founded int
 		closed  bool
 		want    string
-	}{{3, true, "region 1 has tie"}, {3, false, ""}, {4, true, ""}} {
+	}{{3, true, "region 1 has tie"}, {3, false, ""}, {pool.NewestFormat, true, ""}} {
 		p := pooltest.New(4, 2).InFormat(c.founded)
 		last := p.Save(2)
 		ties := p.Regions[0].Ties
 		ties[slices.IndexFunc(ties, func(t grid.Tie) bool { return t.Neighbour == 2 })].InService = c.closed
 		near := dispatch.Neighbourhood{1: {}, 2: {}, 4: {}}
 		near[1].Boundary.Ties, near[4].Boundary.Ties = ties, p.Regions[3].Ties
-		if r := p.Pool.Current(); r.Format == 3 {
-			pooltest.Expect(t, "under format 3", near.CheckTies(r, 1), "")
-			enact(t, p, &pool.Amendment{Version: 2, Parent: r.Hash, Format: 4})
+		if p.Pool.Current().IsPast() {
+			p.Upgrade()
 		}
 		d := dispatch.Draft{Head: *last.Head, Parts: last.Parts, Boundaries: []model.Boundary{{Ties: ties}, {}, {}, {}}}
 		kept := slices.IndexFunc(p.Regions[1].Ties, func(t grid.Tie) bool { return t.Neighbour == 3 })

@@ -36,7 +36,7 @@ func (p *Part) StatusOf(bus int, interval uint64) PriceStatus {
 func (p *Part) checkStatus(r *pool.Roster) error {
 	t := &r.Member(pool.Agent(p.Region)).Territory
 	most := 0
-	if r.Settings.Market.Contingencies.On() && !p.Listing.Unguarded {
+	if r.Settings.Market.Contingencies.On() {
 		most = len(t.Lines) + len(t.Ties)
 	}
 	if p.Outputs.Watched > most {

@@ -44,13 +44,6 @@ func TestAReaderChecksAHeldRegionsRevenue(t *testing.T) {
 	pooltest.WantError(t, o.Verify(p.Pool), "generators earn")
 }
 
-func TestOnlyAHeldRegionMayBeUnguarded(t *testing.T) {
-	p := pooltest.New(4, 2)
-	p.SaveSecure()
-	o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].Listing.Unguarded = true })
-	pooltest.WantError(t, o.Verify(p.Pool), "and yet is unguarded")
-}
-
 func TestACommitmentDependsOnItsSaltAndItsInputs(t *testing.T) {
 	commitment := dispatch.Commit(pool.Hash{1}, []byte("loads"))
 	if commitment == dispatch.Commit(pool.Hash{2}, []byte("loads")) {
@@ -58,13 +51,5 @@ func TestACommitmentDependsOnItsSaltAndItsInputs(t *testing.T) {
 	}
 	if commitment == dispatch.Commit(pool.Hash{1}, []byte("other loads")) {
 		t.Error("it does not bind the inputs")
-	}
-}
-
-func TestADispatchOfFormat4LetsGoOfNoLimit(t *testing.T) {
-	for _, unguarded := range []bool{true, false} {
-		p := pooltest.New(4, 3)
-		p.SaveSecure()
-		pooltest.WantError(t, p.SaveLettingGo(unguarded).Verify(p.Pool), "is unguarded, or")
 	}
 }

@@ -9,11 +9,11 @@ import (
 )
 
 // CheckTiesTo sees that each of a member region's ties counts as open only if one of its ends says so. A tie that an
-// end does not list is left out of the dispatch, and an absent member from before format 4 may have no stand-in that lists it.
+// end does not list is left out of the dispatch, and an absent member from format 3 may have no stand-in that lists it.
 // listed returns the ties in a region's report or stand-in, or nil if the caller has neither.
 func CheckTiesTo(r *pool.Roster, region int, listed func(region int) []grid.Tie) error {
 	own, enrolled := listed(region), r.Member(pool.Agent(region)).Territory.Ties
-	if r.Format < 4 || r.DeclaresTiesOpen(region) || len(own) == len(enrolled) {
+	if r.DeclaresTiesOpen(region) || len(own) == len(enrolled) {
 		return nil
 	}
 	for _, tie := range enrolled {

@@ -64,7 +64,7 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		shortages = p.withReliefs(shortages, Shortage, prices.ShortagePrice)
 		surpluses = p.withReliefs(surpluses, Surplus, prices.SurplusPrice)
 		held := prices
-		if p.Covered == 0 && !prices.Format3 { // nobody pays for a guess that gives way
+		if p.Covered == 0 { // nobody pays for a guess that gives way
 			held = grid.Penalties{}
 		}
 		for _, v := range p.Curtailed {
@@ -95,14 +95,11 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		slices.SortStableFunc(list, func(a, b Violation) int { return cmp.Or(a.Bus-b.Bus, a.Interface-b.Interface, a.Branch-b.Branch) })
 		all = append(all, list...)
 	}
-	if !prices.Format3 {
-		chargeOnlyTheWorst(all)
-	}
+	chargeOnlyTheWorst(all)
 	return all
 }
 
 // chargeOnlyTheWorst leaves a price only on the largest of each branch's contingency overloads, or on the first of equal ones.
-// A branch has several if some are of pairs that the market let go of.
 func chargeOnlyTheWorst(list []Violation) {
 	worst := map[int]*Violation{}
 	for i := range list {
@@ -141,10 +138,8 @@ func (p *Part) CheckHeldViolations(r *pool.Roster) error {
 // An absent region has no prices, so only a fresh part's are compared with its violations.
 func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	t, prices := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market.Penalties
-	priced := *p
-	priced.Listing.Sums = p.Listing.Priced() // the rest may be over even under hard limits, and checkListing sees where
-	for _, v := range Violations(prices, priced) {
-		if v.Price == 0 && !(v.Held && r.Format >= 4) { // a cut may have none
+	for _, v := range Violations(prices, *p) {
+		if v.Price == 0 && !v.Held { // a cut may have none
 			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
 		}
 		if !t.HasBus(v.Bus) && !t.Prices(v.Branch) && v.Interface == 0 {
@@ -170,12 +165,8 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 // checkListing sees that a part lists only pairs on its own branches, and only limits that the pool has.
 func (p *Part) checkListing(r *pool.Roster) error {
 	t, m, l := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market, &p.Listing
-	letsGo := l.Unguarded || slices.ContainsFunc(l.Sums, model.BindingSum.Unguarded)
-	if letsGo && r.Format >= 4 {
-		return errors.New("it is unguarded, or lists a pair that has no price")
-	}
 	for _, s := range l.Sums {
-		isPair := (t.Prices(s.Branch) || s.Unguarded() && l.Unguarded) && m.Contingencies.HasOutage(s.Contingency)
+		isPair := t.Prices(s.Branch) && m.Contingencies.HasOutage(s.Contingency)
 		if !isPair && !slices.ContainsFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == s.Interface }) {
 			return errors.New("it lists a pair that is not on its own branch, or a contingency or an interface that the pool does not have")
 		}

@@ -31,22 +31,6 @@ func TestAUnitIsLostOnlyAtItsEnrolledBus(t *testing.T) {
 	}
 }
 
-func TestAStandInOfFormat3LapsesIfItLacksWhatALostUnitNeeds(t *testing.T) {
-	for _, c := range []struct {
-		was, is []int
-		keeps   bool
-	}{{nil, []int{12}, false}, {[]int{12}, []int{11, 12}, false}, {[]int{11}, nil, false}, {[]int{12}, nil, true}, {[]int{11}, []int{11, 12}, true}} {
-		p := stationsLosing().InFormat(3)
-		p.SetMarket(losingGens(c.was...))
-		last := p.Open().Save()
-		p.SetMarket(losingGens(c.is...))
-		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{1})
-		if kept := holding.Keeps(1); kept != c.keeps {
-			t.Errorf("from %v to %v, region 1 is held: %v", c.was, c.is, kept)
-		}
-	}
-}
-
 func TestOnlyAUnitThatMayBeLostHasItsOwnPrice(t *testing.T) {
 	p := stationsLosing(11, 12)
 	p.Open().Save()

@@ -11,8 +11,8 @@ import (
 )
 
 // withAPair has a pair that binds.
-func withAPair(format int) *pooltest.Pool {
-	p := pooltest.New(4, 3).InFormat(format)
+func withAPair() *pooltest.Pool {
+	p := pooltest.New(4, 3)
 	m := grid.Market{Penalties: grid.DefaultMarket().Penalties}
 	m.Contingencies.All = true
 	p.SetMarket(m)
@@ -20,53 +20,39 @@ func withAPair(format int) *pooltest.Pool {
 	return p
 }
 
-// fromFormat4 is the error of a proof that only format 4 has.
-func fromFormat4(format int, before string) string {
-	if format < 4 {
-		return before
-	}
-	return ""
-}
-
-func TestAProofWithAllTheLinesConvictsOnlyALiarAndOnlyFromFormat4(t *testing.T) {
+func TestAProofWithAllTheLinesConvictsOnlyALiar(t *testing.T) {
 	const innocent = "follows from its reports"
-	for _, format := range []int{3, 4} {
-		p := withAPair(format)
-		verify := func(m *signed.Proof) error { return pooltest.Copy(m).Verify(p.Pool) }
-		run, blind := p.Open().Finish(), p.Open()
-		pooltest.Expect(t, "a true update", verify(run.ProveOutages(run.Round())), innocent)
-		pooltest.Expect(t, "a true dispatch", verify(run.ProveOutages(run.Final())), innocent)
-		blind.Blind = true
-		pooltest.Expect(t, "an insecure dispatch", verify(blind.ProveOutages(blind.Finish().Final())), fromFormat4(format, innocent))
+	p := withAPair()
+	verify := func(m *signed.Proof) error { return pooltest.Copy(m).Verify(p.Pool) }
+	run, blind := p.Open().Finish(), p.Open()
+	pooltest.Expect(t, "a true update", verify(run.ProveOutages(run.Round())), innocent)
+	pooltest.Expect(t, "a true dispatch", verify(run.ProveOutages(run.Final())), innocent)
+	blind.Blind = true
+	pooltest.Expect(t, "an insecure dispatch", verify(blind.ProveOutages(blind.Finish().Final())), "")
 
-		lie := run.Round()
-		lie.Update.Slices[0].Named.Checked++
-		proof := run.ProveOutages(run.Sign(lie))
-		pooltest.Expect(t, "a false count", verify(proof), fromFormat4(format, innocent))
-		if format == 4 {
-			pooltest.EachSpoiled(t, proof, verify, []pooltest.Spoiler[*signed.Proof]{
-				{"without region 4's lines", func(m *signed.Proof) { m.Sheets = m.Sheets[:3] }},
-				{"input is not the one", func(m *signed.Proof) { slices.Reverse(m.Objects.Reports) }},
-				{"lines", func(m *signed.Proof) { slices.Reverse(m.Sheets) }},
-			}...)
-		}
-	}
+	lie := run.Round()
+	lie.Update.Slices[0].Named.Checked++
+	proof := run.ProveOutages(run.Sign(lie))
+	pooltest.Expect(t, "a false count", verify(proof), "")
+	pooltest.EachSpoiled(t, proof, verify, []pooltest.Spoiler[*signed.Proof]{
+		{"without region 4's lines", func(m *signed.Proof) { m.Sheets = m.Sheets[:3] }},
+		{"input is not the one", func(m *signed.Proof) { slices.Reverse(m.Objects.Reports) }},
+		{"lines", func(m *signed.Proof) { slices.Reverse(m.Sheets) }},
+	}...)
 }
 
-func TestADispatchWithFalseExchangesOrReservesIsAProofFromFormat4(t *testing.T) {
+func TestADispatchWithFalseExchangesOrReservesIsAProof(t *testing.T) {
 	const innocent = "every region signed its part"
-	for _, format := range []int{3, 4} {
-		p := reservingIn(format)
-		run := p.Open().Finish()
-		for name, change := range map[string]func(*signed.Round){
-			"exchanges": func(rd *signed.Round) { rd.Draft.Parts[0].Exchanges[0].PaymentPerH = 1 },
-			"reserves":  func(rd *signed.Round) { rd.Draft.Head.Requirements[0].Shadow = 7 },
-		} {
-			lie := run.Final()
-			pooltest.Expect(t, "true "+name, signed.ProveMiscomputation(*lie, signed.Objects{}).Verify(p.Pool), innocent)
-			change(lie)
-			pooltest.Expect(t, "false "+name, signed.ProveMiscomputation(*run.Sign(lie), signed.Objects{}).Verify(p.Pool), fromFormat4(format, innocent))
-		}
+	p := reserving()
+	run := p.Open().Finish()
+	for name, change := range map[string]func(*signed.Round){
+		"exchanges": func(rd *signed.Round) { rd.Draft.Parts[0].Exchanges[0].PaymentPerH = 1 },
+		"reserves":  func(rd *signed.Round) { rd.Draft.Head.Requirements[0].Shadow = 7 },
+	} {
+		lie := run.Final()
+		pooltest.Expect(t, "true "+name, signed.ProveMiscomputation(*lie, signed.Objects{}).Verify(p.Pool), innocent)
+		change(lie)
+		pooltest.Expect(t, "false "+name, signed.ProveMiscomputation(*run.Sign(lie), signed.Objects{}).Verify(p.Pool), "")
 	}
 }
 

@@ -12,10 +12,8 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func reserving() *pooltest.Pool { return reservingIn(4) }
-
-func reservingIn(format int) *pooltest.Pool {
-	p := pooltest.New(4, 3).InFormat(format)
+func reserving() *pooltest.Pool {
+	p := pooltest.New(4, 3)
 	p.AddReserves()
 	p.Open().Save()
 	return p
@@ -68,24 +66,6 @@ func TestARegionStatesOnlyTheRoomsOfItsOwnGenerators(t *testing.T) {
 	pooltest.WantError(t, rep.Fits(p.Pool.Current(), run.Equivalents[0]), "not the region's")
 }
 
-func TestHeldAwardsLapseOnlyIfTheirProductAsksSomethingElse(t *testing.T) {
-	for i, change := range []func(*grid.Product){
-		func(p *grid.Product) { p.Shortfall = nil },
-		func(p *grid.Product) { p.Direction = grid.Down },
-		func(p *grid.Product) { p.Minutes++ },
-	} {
-		p := reservingIn(3)
-		m := p.Pool.Current().Settings.Market
-		m.Products = slices.Clone(m.Products)
-		change(&m.Products[0])
-		p.SetMarket(m)
-		holding, err := dispatch.NewHolding(p.Pool, p.Pool.Current(), p.Latest().Head, []int{2})
-		if err != nil || holding.Keeps(2) != (i == 0) {
-			t.Errorf("change %d is misjudged, or %v", i, err)
-		}
-	}
-}
-
 func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
 	type R = *grid.ReserveRules
 	for name, c := range map[string]struct {
@@ -105,7 +85,7 @@ func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
 			r.Products[0].CountsToward = []int{3}
 		}},
 	} {
-		p := reservingIn(3)
+		p := reserving()
 		amend := func(change func(R)) {
 			m := p.Pool.Current().Settings.Market
 			m.Products, m.Zones = []grid.Product{{Name: "spinning", Direction: grid.Up}, {Name: "standing", Direction: grid.Up}}, [][]int{{1}, {2}}
@@ -116,8 +96,8 @@ func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
 		last := p.Open().Save()
 		amend(c.change)
 		holding, err := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{2})
-		if err != nil || holding.Keeps(2) != c.keeps {
-			t.Errorf("after %s, whether the region is held should be %v (%v)", name, c.keeps, err)
+		if err != nil || holding.Needs(2, last.Last()).Signed == c.keeps {
+			t.Errorf("after %s, whether the region is held with no refit should be %v (%v)", name, c.keeps, err)
 		}
 	}
 }

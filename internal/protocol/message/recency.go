@@ -2,7 +2,7 @@ package message
 
 import "tieline.dev/tieline/internal/wire"
 
-// A Recency is how an agent of format 4 asks a replica whether it has missed an outcome. The replica
+// A Recency is how an agent asks a replica whether it has missed an outcome. The replica
 // sends it back once a probe that it began after the question has passed.
 type Recency struct {
 	Nonce uint64

@@ -4,23 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 	"strings"
 
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Closing is what the switch to format 3 says of the ledger before it. The earlier formats let retired keys
-// set a refusal beside any outcome. The switch lists the true ones, so its consents vouch for the whole ledger.
+// A Closing is what a switch that retires old rules says of the time before it. Its consents vouch for that, through the
+// amendment's reason, which ends with its [Closing.Tag].
 //
-// The consents cover it through the amendment's reason, which ends with its [Closing.Tag]. So a switch is signed
-// alike in every format, and an old reader can check it and learn that it needs a newer program.
+// Formats 1 and 2 let retired keys set a refusal beside any outcome. So the switch from them also closes their ledger:
+// it lists the true refusals.
 type Closing struct {
 	Closes  uint64    `json:"closes,omitempty"`  // the ledger's last interval
 	Refused []Refused `json:"refused,omitempty"` // all its refusals, in order
 	// Convicted are the keys that a majority of the replicas held a proof against. They stay barred, though
-	// no program of format 3 can check the arithmetic of such a proof.
+	// no later program can check the arithmetic of such a proof.
 	Convicted []Key `json:"convicted,omitempty"`
 }
 
@@ -31,23 +30,40 @@ type Refused struct {
 	Digest Hash   `json:"digest"`
 }
 
-// ClosesLedger reports whether the amendment is the switch from a past format.
-func (a *Amendment) ClosesLedger() bool { return a.Format == 3 }
+// RetiresRules reports whether the amendment is a switch that has a Closing. The programs that brought
+// in formats 3 and 5 ran no earlier one.
+func (a *Amendment) RetiresRules() bool { return a.Format == 3 || a.Format == 5 }
 
-// Closing returns that of the pool's switch from a past format, or nil if it has made none.
-func (p *Pool) Closing() *Closing {
-	if i := slices.IndexFunc(p.Amendments, (*Amendment).ClosesLedger); i >= 0 {
-		return &p.Amendments[i].Closing
+// ClosesLedger reports whether the amendment is the switch from format 1 or 2. now is the roster that it amends.
+func (a *Amendment) ClosesLedger(now *Roster) bool { return now.IsFormat1or2() && a.RetiresRules() }
+
+// LedgerClosedBy returns the pool's switch from format 1 or 2, or nil if it has made none.
+func (p *Pool) LedgerClosedBy() *Amendment {
+	for i, a := range p.Amendments {
+		if !p.rosters[i].IsFormat1or2() {
+			break
+		}
+		if a.RetiresRules() {
+			return a
+		}
 	}
 	return nil
 }
 
-// ConvictedInPast returns the keys that the pool's switch from a past format lists as convicted.
-func (p *Pool) ConvictedInPast() []Key {
-	if closing := p.Closing(); closing != nil {
-		return closing.Convicted
+// Closing returns that of the pool's switch from format 1 or 2, or nil if it has made none.
+func (p *Pool) Closing() *Closing {
+	if a := p.LedgerClosedBy(); a != nil {
+		return &a.Closing
 	}
 	return nil
+}
+
+// ConvictedInPast returns the keys that the pool's switches list as convicted.
+func (p *Pool) ConvictedInPast() (keys []Key) {
+	for _, a := range p.Amendments {
+		keys = append(keys, a.Convicted...)
+	}
+	return keys
 }
 
 // Tag is a space and the closing's digest.
@@ -67,9 +83,13 @@ func (a *Amendment) checkClosing(now *Roster) error {
 	switch {
 	case now.IsPast() && a.Format > OldestLiveFormat:
 		return fmt.Errorf("a pool of format %d must be switched to format %d first", now.Format, OldestLiveFormat)
-	case !a.ClosesLedger() && (a.Closes > 0 || len(a.Refused)+len(a.Convicted) > 0):
-		return fmt.Errorf("only the switch to format %d closes a ledger", OldestLiveFormat)
-	case a.ClosesLedger() && !strings.HasSuffix(a.Reason, a.Tag()):
+	case now.IsFormat1or2() && a.Format == 4:
+		return fmt.Errorf("a pool of format %d cannot be switched to format 4, which closes no ledger", now.Format)
+	case !a.ClosesLedger(now) && (a.Closes > 0 || len(a.Refused) > 0):
+		return errors.New("only the switch from format 1 or 2 closes a ledger")
+	case !a.RetiresRules() && len(a.Convicted) > 0:
+		return errors.New("only a switch that retires old rules lists convicted keys")
+	case a.RetiresRules() && !strings.HasSuffix(a.Reason, a.Tag()):
 		return errors.New("its reason does not end with the digest of what it says of the old ledger")
 	}
 	var before uint64

@@ -128,7 +128,8 @@ func (e *EnrolledStandIn) Key(replica Party, keys Keyring, retired ...ed25519.Pr
 func (r *Roster) Enrolled(region int) *EnrolledStandIn { return r.enrolled[region] }
 
 // DeclaresTiesOpen reports whether a region could have enrolled a stand-in, and was admitted without one. Its ties then count
-// as open until it signs one. Only the laboratory makes such rosters. A member from before format 4 has declared nothing.
+// as open while it is undispatched. So it is for a member that enrolled none at the switch from format 1 or 2, whose
+// stand-ins had no network. Otherwise only the laboratory makes such rosters. A member from format 3 has declared nothing.
 func (r *Roster) DeclaresTiesOpen(region int) bool {
 	e, couldHave := r.enrolled[region]
 	return couldHave && e == nil
@@ -140,11 +141,11 @@ func (r *Roster) takeStandIns(before *Roster, enrolled []*Member, list []Enrolle
 	if r.Format < 4 && len(list) > 0 {
 		return fmt.Errorf("format %d has no room for enrolled stand-ins", r.Format)
 	}
-	r.enrolled = map[int]*EnrolledStandIn{}
+	r.enrolled, r.enrolledInPast = map[int]*EnrolledStandIn{}, map[int]bool{}
 	for _, m := range r.Agents {
-		if before != nil && m.SameEquipment(before.Member(m.Party)) {
+		if before != nil && !before.IsFormat1or2() && m.SameEquipment(before.Member(m.Party)) {
 			if e, known := before.enrolled[m.Party.ID]; known {
-				r.enrolled[m.Party.ID] = e
+				r.enrolled[m.Party.ID], r.enrolledInPast[m.Party.ID] = e, before.enrolledInPast[m.Party.ID]
 			}
 		} else if r.Format >= 4 {
 			r.enrolled[m.Party.ID] = nil
@@ -161,7 +162,7 @@ func (r *Roster) takeStandIns(before *Roster, enrolled []*Member, list []Enrolle
 		if !m.Keys.Message.Verify(e.digest(m), e.Signature) {
 			return fmt.Errorf("region %d's stand-in is not one that it signed for that enrolment", e.Region)
 		}
-		r.enrolled[e.Region] = e
+		r.enrolled[e.Region], r.enrolledInPast[e.Region] = e, r.IsPast()
 	}
 	return nil
 }
@@ -175,7 +176,7 @@ func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units ma
 	}
 	text, err := envelope.Decrypt(key, e.Cipher)
 	plain := new(interior.Enrolled)
-	if err := cmp.Or(err, wire.Decode(text, plain)); err != nil {
+	if err := cmp.Or(err, r.decodeEnrolled(region, text, plain)); err != nil {
 		return nil, nil, err
 	}
 	if err := t.checkEnrolled(region, plain); err != nil {

@@ -117,9 +117,8 @@ func (r *Roster) CheckStated(region int, f grid.OutsideFigures) error {
 }
 
 // RuledWith lists, in order, a region with some figures and the members whose own can bear on its ruling: see grid.Rule.
-// It is empty before format 4.
 func (r *Roster) RuledWith(region int, stated grid.OutsideFigures) []int {
-	if r.Format < 4 || stated.IsZero() && len(r.GatewayPartners(region)) == 0 {
+	if stated.IsZero() && len(r.GatewayPartners(region)) == 0 {
 		return nil
 	}
 	group := append([]int{region}, Derive(r, gatewayHoldersOf)...)
@@ -194,7 +193,7 @@ func (r *Roster) checkLoopFlow() error {
 // CheckNewGateways sees that the pool could go on while any of some members, who have just enrolled, is undispatched.
 func (r *Roster) CheckNewGateways(enrolled []*Member) error {
 	for _, m := range enrolled {
-		if r.IsPast() || m.Party.IsReplica() || len(r.GatewayPartners(m.Party.ID)) == 0 {
+		if r.IsFormat1or2() || m.Party.IsReplica() || len(r.GatewayPartners(m.Party.ID)) == 0 {
 			continue
 		}
 		if _, err := r.gatewayStandIn(m); err != nil {

@@ -60,7 +60,7 @@ func (r *Roster) gatewayStandIn(m *Member) (*model.StandIn, error) {
 		Wiring:      &model.Wiring{Buses: n.Buses, Lines: data.Lines, Screened: listed.On(), Listed: interior.ListedOf(listed, data.Lines)},
 		BusMW:       n.Withdrawals(data),
 		LineRatings: make([]model.Rating, len(data.Lines)),
-		GivesWay:    r.Format >= 4 && !r.DeclaresTiesOpen(data.ID),
+		GivesWay:    !r.DeclaresTiesOpen(data.ID),
 	}
 	f.InjectionsMW = n.Spread(n.Vector(slices.Clone(f.BusMW)), sparse.Vector{})
 	return interior.Open(f)

@@ -23,7 +23,7 @@ type handedBack struct {
 
 // askForSlices is for a round that the leader does not show the witness.
 func (w *witness) askForSlices(rd *rounds.Round) {
-	if w.objection != nil || rd.Header.Final || w.it.roster.Format < 4 {
+	if w.objection != nil || rd.Header.Final {
 		return
 	}
 	for index := range w.it.roster.Agents {

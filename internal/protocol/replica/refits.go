@@ -37,11 +37,14 @@ func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
 	if !made {
 		basis := new(dispatch.Basis)
 		if g.Needs(kept.Region, kept.Covered).Signed {
-			signed := a.dispatchStore.StandIn(kept.StandIn)
-			if signed == nil { // a peer may yet send it
+			if g.FromPast() {
+				basis.Past = a.dispatchStore.PastStandIn(kept.StandIn)
+			} else if signed := a.dispatchStore.StandIn(kept.StandIn); signed != nil {
+				basis.Signed = &signed.Frozen
+			}
+			if basis.Past == nil && basis.Signed == nil { // a peer may yet send it
 				return hold{err: errors.New("its stand-in has not been found")}
 			}
-			basis.Signed = &signed.Frozen
 		}
 		r = a.makeRefit(g, kept, basis)
 		a.refits.byRegion[kept.Region] = r

@@ -66,7 +66,7 @@ func (h *keyHandover) step() {
 		h.unwrap(p.Newest())
 		h.askAtOnce()
 	}
-	if len(h.wanted) > 0 && p.Current().Format >= 4 && h.ask.Due(h.clock.Running, limits.Retry) {
+	if len(h.wanted) > 0 && h.ask.Due(h.clock.Running, limits.Retry) {
 		h.peers.send(&message.StandInKeys{Wanted: slices.Clone(h.wanted)})
 	}
 }

@@ -29,19 +29,14 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if r.Settings.Method == pool.ADMM && rep.Values.SkipsADMMRounds() {
 		return errors.New("it bids, or starts the clock at bids, in a pool that has chosen ADMM rounds")
 	}
-	if err := check.Tangents(&rep.Values, r.Settings.Market.Penalties); err != nil {
-		return err
-	}
 	if err := check.Exports(&rep.Values, &e.Network, r.Settings.Market.Penalties); err != nil {
 		return err
 	}
-	if r.Format >= 4 {
-		if err := check.Offers(&rep.Values, r.Settings.Offers, reliefPrices(r, rep.Region)); err != nil {
-			return err
-		}
-		if err := check.FirmBids(&rep.Values, r.Settings.Offers, r.Settings.Market.Penalties); err != nil {
-			return err
-		}
+	if err := check.Offers(&rep.Values, r.Settings.Offers, reliefPrices(r, rep.Region)); err != nil {
+		return err
+	}
+	if err := check.FirmBids(&rep.Values, r.Settings.Offers, r.Settings.Market.Penalties); err != nil {
+		return err
 	}
 	territory := r.Modelled(rep.Region)
 	if err := check.Report(&rep.Values, &e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {

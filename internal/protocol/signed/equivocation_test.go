@@ -154,13 +154,12 @@ func TestAProofDoesNotBarAPartyThatHasLeft(t *testing.T) {
 	}
 }
 
-func TestAReportListsOnlyGenuineHeadersAndOnlyFromFormat4(t *testing.T) {
+func TestAReportListsOnlyGenuineHeaders(t *testing.T) {
 	for _, c := range []struct {
-		format int
-		spoil  byte
-		want   string
-	}{{4, 0, ""}, {4, 1, "header's signature is not"}, {3, 0, "newer format"}} {
-		p := pooltest.New(4, 3).InFormat(c.format)
+		spoil byte
+		want  string
+	}{{0, ""}, {1, "header's signature is not"}} {
+		p := pooltest.New(4, 3)
 		run := p.Open()
 		h := run.Round().Header
 		h.Signature[0] += c.spoil

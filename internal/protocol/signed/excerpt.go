@@ -13,7 +13,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// An Excerpt is what a round's header commits to for one region. From format 4 an agent hands it back to
+// An Excerpt is what a round's header commits to for one region. An agent hands it back to
 // the replicas, if they may never have had that round. A few excerpts can be a proof of Miscomputation.
 type Excerpt struct {
 	Header Header
@@ -86,9 +86,6 @@ var errNotCommitted = errors.New("the excerpt is not what its header commits to"
 // excerptFlaw relies only on what the header commits to: it names each slice, that names its report, and that its equivalent.
 func (p *Proof) excerptFlaw(r *pool.Roster) (*check.Flaw, error) {
 	m, first := p.Objects, p.Excerpts[0]
-	if r.Format < 4 {
-		return nil, errors.New("the proof is in a newer format than its roster")
-	}
 	if first.Part != nil {
 		if len(p.Excerpts)+len(m.Reports)+len(m.Equivalents)+len(m.StandIns) > 1 {
 			return nil, errSpare
@@ -136,7 +133,7 @@ func (x *PartExcerpt) flaw(r *pool.Roster, h *Header) (*check.Flaw, error) {
 }
 
 // ofExcerpts begins a proof of Miscomputation that has Excerpts in the place of a Round.
-const ofExcerpts Offence = 8
+const ofExcerpts Offence = 12
 
 func (p *Proof) codeExcerpts(c *wire.Coder) {
 	wire.Each(c, &p.Excerpts, pool.MaxAgents, wire.Ref[Excerpt])

@@ -105,6 +105,4 @@ func TestAPartConvictsOnlyByWhatItsHeaderCommitsTo(t *testing.T) {
 			t.Errorf("%s convicts", what)
 		}
 	}
-	_, err := lie.Flaw(pooltest.New(4, 3).InFormat(3).Pool.Current())
-	pooltest.Expect(t, "a part under format 3", err, "newer format")
 }

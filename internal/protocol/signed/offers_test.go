@@ -22,20 +22,19 @@ func complaints(p *pooltest.Pool) (all []string) {
 	return all
 }
 
-func TestABidOverTheCapContradictsTheRosterFromFormat4(t *testing.T) {
+func TestABidOverTheCapContradictsTheRoster(t *testing.T) {
 	for _, c := range []struct {
 		pool   *pooltest.Pool
 		most   float64
 		caught bool
 	}{
 		{pooltest.New(4, 2), 1, true},
-		{pooltest.New(4, 2).InFormat(3), 1, false},
 		{pooltest.ShortOfReserve(), 1000, false},
 	} {
 		c.pool.SetOfferLimits(0, c.most)
 		got := strings.Join(complaints(c.pool), "; ")
 		if (got != "") != c.caught || c.caught && !strings.Contains(got, "offer cap") {
-			t.Errorf("in format %d, with a cap of %v: %q", c.pool.Pool.Current().Format, c.most, got)
+			t.Errorf("with a cap of %v: %q", c.most, got)
 		}
 	}
 }

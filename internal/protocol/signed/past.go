@@ -10,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// This file is the door for the outcomes and proofs of formats 1 and 2: see package past.
+// This file is the door for the outcomes and proofs of formats 1 to 4: see package past.
 
 // FromPast makes a proof of an old one. Only its methods tell anything of it, and its Offence.
 func FromPast(old *past.Proof) *Proof {
@@ -43,22 +43,22 @@ func (p *Proof) codePast(c *wire.Coder) bool {
 	return p.past != nil
 }
 
-// refusedByAllReplicas reports whether o was committed without the agents, as a refusal could be in a past format.
+// refusedByAllReplicas reports whether o was committed without the agents, as a refusal could be in format 1 or 2.
 func (o *Outcome) refusedByAllReplicas(voters *pool.Roster) bool {
-	return voters.IsPast() && !o.Saved() && len(o.Receipts) == len(voters.Replicas)
+	return voters.IsFormat1or2() && !o.Saved() && len(o.Receipts) == len(voters.Replicas)
 }
 
 // checkAgainstSwitch holds o to the old ledger as the switch closed it, if o is old or is for one of its intervals.
 func (o *Outcome) checkAgainstSwitch(p *pool.Pool, voters *pool.Roster) error {
 	first, _ := o.Span()
 	closing := p.Closing()
-	if closing == nil || !voters.IsPast() && first > closing.Closes || o.AgreesWith(closing) {
+	if closing == nil || !voters.IsFormat1or2() && first > closing.Closes || o.AgreesWith(closing) {
 		return nil
 	}
 	return fmt.Errorf("by pool.json, that was not the outcome of interval %d when the format was switched", o.Last())
 }
 
-// AgreesWith reports whether an outcome of a past format still counts once its ledger has been closed like this.
+// AgreesWith reports whether an outcome of format 1 or 2 still counts once its ledger has been closed like this.
 //
 // The pool may have stopped with the next interval confirmed, and in nobody's ledger but a liar's. That outcome
 // counts too. A quorum of agents is locked on it, and locks outlast the switch, so the pool can commit no other.

@@ -14,7 +14,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// This file has the proofs of Miscomputation that format 4 adds. Their verifier works out again what the leader has stated.
+// This file has the proofs of Miscomputation whose verifier works out again what the leader has stated.
 
 // ProveOutages is ProveMiscomputation for a round that is wrong about an outage of any kind. The reports must be whole.
 func ProveOutages(r Round, m Objects) *Proof {
@@ -79,7 +79,7 @@ func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, 
 }
 
 func recomputesOutages(r *pool.Roster) bool {
-	return r.Format >= 4 && r.Settings.Market.Contingencies.On()
+	return r.Settings.Market.Contingencies.On()
 }
 
 // wholeReports passes over those whose lines the proof lacks, and returns the region of one of them, or 0.
@@ -128,9 +128,6 @@ func draftFlaw(r *pool.Roster, d *dispatch.Draft) (*check.Flaw, error) {
 		return &check.Flaw{What: err.Error()}, nil
 	}
 	innocent := errors.New("every region signed its part of that dispatch")
-	if r.Format < 4 {
-		return nil, innocent
-	}
 	for i := range d.Boundaries {
 		if err := d.Boundaries[i].Validate(); err != nil {
 			return nil, err

@@ -213,9 +213,6 @@ func (rep *Report) verify(r *pool.Roster, digest pool.Hash) error {
 	if err := rep.verifySignature(r, digest); err != nil {
 		return err
 	}
-	if len(rep.Uncertified) > 0 && r.Format < 4 {
-		return errors.New("the report is in a newer format than its roster")
-	}
 	for i := range rep.Uncertified {
 		if err := rep.Uncertified[i].Verify(r); err != nil {
 			return err
@@ -242,9 +239,6 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if e.Digest() != rep.Equivalent || e.Network.Region != rep.Region || !territory.HasTies(e.Network.Ties) ||
 		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
 		return errors.New("the region's ties or buses are not those of the roster")
-	}
-	if r.Format < 4 && rep.tellsOfOutside() {
-		return errors.New("the pool's format has no rulings on outside networks")
 	}
 	if err := r.CheckStated(rep.Region, rep.Values.Ratings.Outside); err != nil {
 		return err
@@ -287,17 +281,7 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.linksKeep.once(r, func() error { return r.CheckCompensatedLinks(&e.Network) }); err != nil {
 		return err
 	}
-	return region.ValidateReport(&rep.Values, &e.Network, r.Format < 4)
-}
-
-func (rep *Report) tellsOfOutside() bool {
-	if res := rep.Result; res != nil {
-		stated := !res.Boundary.Ratings.Outside.IsZero() || !res.StandIn.Ratings.Outside.IsZero()
-		if stated || !res.Boundary.Ruling.IsZero() || len(res.Outputs.Ruled) > 0 || !res.StandIn.Trade.IsZero() {
-			return true
-		}
-	}
-	return rep.Values.TellsOfOutside()
+	return region.ValidateReport(&rep.Values, &e.Network)
 }
 
 func ownPairs(t *pool.Territory, pairs []contingency.OwnPair) bool {

@@ -9,32 +9,10 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
-	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func alongAnOutside() *pooltest.Pool {
 	return pooltest.NewOn(pooltest.AlongAnOutside(3, 30, 30), grid.DefaultMarket())
-}
-
-func TestNoReportOfFormat3HasAPartOfARuling(t *testing.T) {
-	p := alongAnOutside().InFormat(3)
-	r, run := p.Pool.Current(), p.Open().Finish()
-	genuine := run.Reports[0]
-	pooltest.Expect(t, "an honest report", genuine.Fits(r, run.Equivalents[0]), "")
-	for name, change := range map[string]func(*signed.Report){
-		"figures":    func(x *signed.Report) { x.Values.Ratings.Outside.LoopMW = 1 },
-		"an echo":    func(x *signed.Report) { x.Values.Ruling.Firm.NetMW = 1 },
-		"a boundary": func(x *signed.Report) { x.Result.Boundary.Ratings.Outside.LoopMW = 1 },
-		"a stand-in": func(x *signed.Report) { x.Result.StandIn.Ratings.Outside.LoopMW = 1 },
-		"a ruling":   func(x *signed.Report) { x.Result.Boundary.Ruling.Firm.NetMW = 1 },
-		"a schedule": func(x *signed.Report) { x.Result.Outputs.Ruled = []grid.Interchange{{Network: 1, ExportMW: 5}} },
-		"a trade":    func(x *signed.Report) { x.Result.StandIn.Trade.Networks = p.Data(0).Outside },
-		"its shares": func(x *signed.Report) { x.Values.Disclosure = &model.Disclosure{Region: *p.Data(0)} },
-	} {
-		rep := pooltest.Copy(genuine)
-		change(rep)
-		pooltest.Expect(t, name, rep.Fits(r, run.Equivalents[0]), "has no rulings")
-	}
 }
 
 func TestALeaderThatChoosesTheScheduleIsConvicted(t *testing.T) {

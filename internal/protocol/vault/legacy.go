@@ -49,9 +49,9 @@ var legacyRef = Ref{Stamp: Stamp{Run: 0, Seq: 1}}
 
 // HasLegacy reports whether a region has been in a pool since before that had vaults, with no new start of its own.
 func HasLegacy(p *pool.Pool, region int) (has bool) {
-	self := pool.Agent(region)
+	self, closing := pool.Agent(region), p.LedgerClosedBy()
 	for _, a := range p.Amendments {
-		if a.ClosesLedger() {
+		if a == closing {
 			before, _ := p.Version(a.Version - 1)
 			has = before.Member(self) != nil
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -28,6 +29,8 @@ type Across struct {
 	Leaf      dispatch.Leaf
 	Exchanges model.Exchanges
 	Path      dispatch.Path
+
+	past *past.Across // see past.go
 }
 
 func (a *Across) Code(c *wire.Coder) {
@@ -38,7 +41,7 @@ func (a *Across) Code(c *wire.Coder) {
 
 // listers are the regions that an excerpt's Across must have.
 func listers(part *dispatch.Part) (regions []int) {
-	if part == nil || part.IsPast() {
+	if part == nil || part.IsFormat1or2() {
 		return nil
 	}
 	for _, x := range part.Exchanges {
@@ -60,8 +63,13 @@ func NewExcerpt(o *signed.Outcome, region int) *Excerpt {
 	e.Part, e.Path = new(o.Parts[at]), tree.Path(at) // a copy, which keeps no other part in memory
 	lower := listers(e.Part)
 	for i := range o.Parts {
-		if part := &o.Parts[i]; slices.Contains(lower, part.Region) {
-			e.Across = append(e.Across, Across{part.Leaf(), part.Exchanges, tree.Path(i)})
+		part := &o.Parts[i]
+		switch old, isOld := part.Past().(*past.Part3); {
+		case !slices.Contains(lower, part.Region):
+		case isOld:
+			e.Across = append(e.Across, pastAcross(old.Across(), tree.Path(i)))
+		default:
+			e.Across = append(e.Across, Across{Leaf: part.Leaf(), Exchanges: part.Exchanges, Path: tree.Path(i)})
 		}
 	}
 	return e
@@ -85,7 +93,8 @@ func ReadExcerpt(p *pool.Pool, region int, encoding []byte) (*Excerpt, error) {
 		return nil, fmt.Errorf("it lacks region %d's part of interval %d", region, e.Outcome.Last())
 	}
 	shows := func(a Across, neighbour int) bool {
-		return a.Leaf.Region == neighbour && a.Leaf.Exchanges == dispatch.ExchangesDigest(a.Exchanges) && a.Leaf.In(roster, e.Outcome.Head, a.Path)
+		listed := a.past != nil || a.Leaf.Exchanges == dispatch.ExchangesDigest(a.Exchanges) // an old one is compared as it is read
+		return a.Leaf.Region == neighbour && listed && a.Leaf.In(roster, e.Outcome.Head, a.Path)
 	}
 	if !slices.EqualFunc(e.Across, listers(e.Part), shows) {
 		return nil, fmt.Errorf("it lacks region %d's ties in interval %d", region, e.Outcome.Last())
@@ -97,7 +106,11 @@ func (e *Excerpt) Code(c *wire.Coder) {
 	wire.Ref(c, &e.Outcome)
 	wire.Optional(c, &e.Part)
 	e.Path.Code(c)
-	if len(listers(e.Part)) > 0 {
+	switch {
+	case len(listers(e.Part)) == 0:
+	case e.Part.IsPast():
+		wire.Each(c, &e.Across, pool.MaxAgents, codePastAcross)
+	default:
 		wire.List(c, &e.Across, pool.MaxAgents)
 	}
 }

@@ -9,12 +9,14 @@ import (
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
 )
 
-// This file is the door for the documents of formats 1 and 2: see package past. Each is served byte for
-// byte as it was. Those of a refusal and of an equivocation are alike in every format.
+// This file is the door for the documents of formats 1 to 4: see package past. Each is served byte for
+// byte as it was. Those of a refusal and of an equivocation are alike in every format. A dispatch of format 3 or 4
+// is laid out as today's are, so a new field must be left out while it is empty.
 
-// A pastDispatch is the document of an old dispatch.
+// A pastDispatch is the document of a dispatch of format 1 or 2.
 type pastDispatch struct {
 	Kind     string    `json:"kind"`
 	Interval uint64    `json:"interval"`
@@ -40,14 +42,16 @@ type pastLists struct {
 	Certificate struct{ Receipts []weighed[Receipt, struct{}] }
 }
 
-// claimsPast reports whether a document names a roster of a past format. It verifies nothing:
+// claimedPast returns the roster that a document names, if that is of a past format. It verifies nothing:
 // a document that misleads it is read by the wrong rules, and fails them.
-func claimsPast(p *pool.Pool, data []byte) bool {
+func claimedPast(p *pool.Pool, data []byte) *pool.Roster {
 	if p.Founding.Format >= pool.OldestLiveFormat {
-		return false
+		return nil
 	}
-	r, err := p.Roster(claimedRoster(data))
-	return err == nil && r.IsPast()
+	if r, err := p.Roster(claimedRoster(data)); err == nil && r.IsPast() {
+		return r
+	}
+	return nil
 }
 
 func claimedRoster(data []byte) (roster pool.Hash) {
@@ -65,12 +69,12 @@ func claimedRoster(data []byte) (roster pool.Hash) {
 
 func claimsPastProof(p *pool.Pool, data []byte) bool {
 	var named struct{ Offence string }
-	return claimsPast(p, data) && unmarshal(data, &named) == nil && named.Offence != signed.Equivocation.String()
+	return claimedPast(p, data) != nil && unmarshal(data, &named) == nil && named.Offence != signed.Equivocation.String()
 }
 
-func isPast(p *pool.Pool, o *signed.Outcome) bool {
+func isFormat1or2(p *pool.Pool, o *signed.Outcome) bool {
 	r, err := o.Roster(p)
-	return err == nil && r.IsPast()
+	return err == nil && r.IsFormat1or2()
 }
 
 func newPastDispatch(p *pool.Pool, o *signed.Outcome) (*pastDispatch, error) {
@@ -79,7 +83,8 @@ func newPastDispatch(p *pool.Pool, o *signed.Outcome) (*pastDispatch, error) {
 		return nil, err
 	}
 	r, _ := o.Roster(p) // NewDispatch has found it
-	figures := past.Lay(r, head.Interval, head.Absent, dispatch.PastParts(o.Parts))
+	parts := convert(o.Parts, func(part dispatch.Part) *past.Part { return part.Past().(*past.Part) })
+	figures := past.Lay(r, head.Interval, head.Absent, parts)
 	return &pastDispatch{head.Kind, head.Interval, head.Digest, head.Previous, head.OpenedMs, figures,
 		head.Certificate}, nil
 }
@@ -97,8 +102,20 @@ func (d *pastDispatch) outcome() (*signed.Outcome, error) {
 	return o, nil
 }
 
+// outcome3or4 is outcome for a document of format 3 or 4.
+func (d *Dispatch) outcome3or4() (*signed.Outcome, error) {
+	o, err := d.outcome()
+	for i := range o.Parts {
+		o.Parts[i] = o.Parts[i].AsFormat3or4(d.Regions[i].Unguarded)
+	}
+	return o, err
+}
+
 // readPastDispatch verifies an old document, and lays its figures out as those of today are.
 func readPastDispatch(p *pool.Pool, data []byte) (*signed.Outcome, *Dispatch, error) {
+	if !claimedPast(p, data).IsFormat1or2() {
+		return read(p, data, (*Dispatch).outcome3or4, NewDispatch)
+	}
 	o, _, err := read(p, data, (*pastDispatch).outcome, newPastDispatch)
 	if err != nil {
 		return nil, nil, err
@@ -111,12 +128,25 @@ func newPastProof(p *pool.Pool, proof *signed.Proof) (*past.ProofDocument, error
 	return proof.Past().Document(p)
 }
 
-func pastProofOf(d *past.ProofDocument) (*signed.Proof, error) {
-	old, err := d.Proof()
+func pastProofOf(p *pool.Pool, d *past.ProofDocument) (*signed.Proof, error) {
+	old, err := d.Proof(p)
 	if err != nil {
 		return nil, err
 	}
 	return signed.FromPast(old), nil
+}
+
+// pastAcross is an Across in an excerpt of format 3 or 4.
+func pastAcross(old *past.Across, path dispatch.Path) Across {
+	return Across{dispatch.AcrossLeaf(old), old.Exchanges, path, old}
+}
+
+func codePastAcross(c *wire.Coder, a *Across) {
+	wire.Ref(c, &a.past)
+	a.Path.Code(c)
+	if c.Decoding() && a.past != nil {
+		*a = pastAcross(a.past, a.Path)
+	}
 }
 
 // past shows the statements of an old proof, and returns what the accused is said to have signed.

@@ -12,10 +12,5 @@ func TestTheBidOfAHolderThatWasOutvotedStillVerifies(t *testing.T) {
 	p := pooltest.NewOn(pooltest.AlongAnOutside(3, 30, 30), grid.DefaultMarket())
 	saved := p.Open().Save()
 	bid := &document.Bid{Region: 1, Interval: saved.Parts[0].Covered, Data: p.Regions[0]}
-	pooltest.Expect(t, "under format 4", bid.Check(p.Pool, saved), "")
-
-	p = pooltest.NewOn(pooltest.AlongAnOutside(30, 30, 30), grid.Market{}).InFormat(3)
-	saved = p.Open().Save()
-	bid.Interval = saved.Parts[0].Covered
-	pooltest.Expect(t, "format 3 has no rulings", bid.Check(p.Pool, saved), "MW of load")
+	pooltest.Expect(t, "its bid", bid.Check(p.Pool, saved), "")
 }

@@ -58,7 +58,7 @@ func BindingIn(parts ...dispatch.Part) []Binding {
 		for _, c := range part.Outputs.Constraints {
 			list = append(list, Binding{Limit{Branch: c.Branch}, c.Shadow, overMW[c.Branch], part.Region})
 		}
-		for _, s := range part.Listing.Priced() {
+		for _, s := range part.PricedSums() {
 			lost, named := grid.SplitOutage(s.Contingency)
 			list = append(list, Binding{Limit{s.Branch, lost, named, s.Interface}, s.Shadow, s.OverMW, part.Region})
 		}

@@ -50,7 +50,8 @@ func TestAHeldRegionsOutagesCountAsCheckedUnlessItIsUnguarded(t *testing.T) {
 	if got, want := ContingenciesIn(roster, absent, parts[0]), (Contingencies{Checked: 2}); got != want {
 		t.Errorf("those of a region that is present are counted as %+v, not %+v", got, want)
 	}
-	parts[3].Listing.Count = contingency.Count{Unguarded: true}
+	parts[3].Listing.Count = contingency.Count{}
+	parts[3] = parts[3].AsFormat3or4(true)
 	want := Contingencies{Checked: 6, Skipped: 1, Unchecked: roster.ContingenciesOf(4), Unguarded: 1}
 	if got := ContingenciesIn(roster, absent, parts...); got != want {
 		t.Errorf("with one unguarded they are counted as %+v, not %+v", got, want)
@@ -58,7 +59,7 @@ func TestAHeldRegionsOutagesCountAsCheckedUnlessItIsUnguarded(t *testing.T) {
 }
 
 func TestWhatAnUnguardedRegionLeavesOverIsNoBindingLimit(t *testing.T) {
-	p := pooltest.New(4, 2)
+	p := pooltest.New(4, 2).InFormat(3)
 	p.SaveSecure()
 	parts := p.SaveUnguarded().Parts
 	if got, want := Sum(parts...).Constraints, len(BindingIn(parts...)); got != want {
@@ -68,7 +69,8 @@ func TestWhatAnUnguardedRegionLeavesOverIsNoBindingLimit(t *testing.T) {
 
 func TestANamedContingencyThatAnUnguardedRegionCountsIsUnchecked(t *testing.T) {
 	part := pooltest.New(4, 3).SaveSecure().Parts[3]
-	part.Listing.Count = contingency.Count{Singular: 2, Unguarded: true}
+	part.Listing.Count = contingency.Count{Singular: 2}
+	part = part.AsFormat3or4(true)
 	if got := ContingenciesIn(nil, []int{4}, part); got != (Contingencies{Unchecked: 2, Unguarded: 1}) {
 		t.Errorf("they are counted as %+v", got)
 	}

@@ -160,7 +160,7 @@ func (t *Totals) add(part *dispatch.Part) {
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH + part.Listing.HVDC.CostPerH(part.Region)
 	t.SettlementPerH += part.Exchanges.SettlementPerH()
-	t.Constraints += len(out.Constraints) + len(part.Listing.Priced())
+	t.Constraints += len(out.Constraints) + len(part.PricedSums())
 }
 
 // round drops the noise that adding decimals in binary leaves behind. Adding

@@ -14,8 +14,8 @@ import (
 // mayBeCut reports whether an absent region has no set points, or has them from a pool that had another grid, other contingencies or interfaces, or a price on a limit that is now hard.
 // Set points give way only to a hard limit that their cuts could relieve.
 func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
-	if roster.Format < 4 || p.Covered == 0 {
-		return roster.Format >= 4 && !roster.DeclaresTiesOpen(p.Region)
+	if p.Covered == 0 {
+		return !roster.DeclaresTiesOpen(p.Region)
 	}
 	then, hard := f.roster(f.history[p.Covered].Head.Roster), hardLimits(roster)
 	changed := func(m *pool.Member) bool {

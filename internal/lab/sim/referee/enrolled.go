@@ -59,7 +59,7 @@ func lacksStandIn(roster *pool.Roster, regions []*grid.Region, region int) bool 
 	tied := func(r *grid.Region) bool {
 		return slices.ContainsFunc(r.Ties, func(t grid.Tie) bool { return t.InService && t.Neighbour == region })
 	}
-	return roster.Format >= 4 && roster.Enrolled(region) == nil && !roster.DeclaresTiesOpen(region) && slices.ContainsFunc(regions, tied)
+	return roster.Enrolled(region) == nil && !roster.DeclaresTiesOpen(region) && slices.ContainsFunc(regions, tied)
 }
 
 func capacityMW(g grid.Gen) float64 {

@@ -17,11 +17,7 @@ func (f *facts) checkRuled(roster *pool.Roster, interval uint64, regions []*grid
 	stated := make([][]grid.Outside, len(parts))
 	figures := map[int]map[uint64][]float64{} // by network, and by the interval that last covered the holder
 	for i, p := range parts {
-		signedUnder := roster
-		if p.Covered != interval && p.Covered != 0 {
-			signedUnder = f.roster(f.history[p.Covered].Head.Roster)
-		}
-		if regions[i] == nil || signedUnder.Format < 4 {
+		if regions[i] == nil {
 			continue
 		}
 		stated[i] = regions[i].Outside

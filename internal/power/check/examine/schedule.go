@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -52,9 +51,6 @@ func Schedule(m *market.Problem, copies []*region.Copy, u *model.Update, k check
 		slice := &u.Slices[i]
 		if slice.Signals != m.CentralSignals() || (in.StandIn == nil) == (slice.Schedule == nil) {
 			return nil, nil, errors.New("the update is not a central solve")
-		}
-		if !m.Format3 && (slice.Flooded || slice.Held.Unguarded) {
-			return nil, nil, contingency.ErrLetsGo
 		}
 		if in.StandIn != nil {
 			b, err := in.StandIn.Boundary(slice)

@@ -59,7 +59,6 @@ func (d Dispatch) Inputs() []model.Input {
 	for i, s := range d.StandIns {
 		in[i] = model.Input{
 			Region: s.Equivalent.Region, Interval: d.Interval, StandIn: s, Present: !slices.Contains(d.Absent, s.Equivalent.Region),
-			Unguarded: d.Boundaries[i].Contingencies.Unguarded, Flooded: d.Boundaries[i].Flooded,
 		}
 	}
 	return in

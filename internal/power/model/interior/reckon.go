@@ -20,7 +20,7 @@ type Reckoning struct {
 
 // Points returns those that a region states with its result.
 func Points(data *grid.Region, n *Network) (p model.LossPoints) {
-	if n.Losses() == nil || data.Penalties.Format3 {
+	if n.Losses() == nil {
 		return p
 	}
 	branches := make([]*grid.Branch, 0, len(n.InService)+len(data.Ties))

@@ -30,11 +30,8 @@ func FirmPrice(p grid.Penalties) float64 {
 	return min(10*(p.ShortagePrice+p.SurplusPrice+p.LinePriceCap+p.ContingencyPriceCap+1), 2*grid.MaxPenalty)
 }
 
-// gatewaysOf returns the part of each gateway's loop flow that is its holder's word alone, by bus. In format 3 no bus counts as a gateway.
+// gatewaysOf returns the part of each gateway's loop flow that is its holder's word alone, by bus.
 func gatewaysOf(data *grid.Region) map[int]float64 {
-	if data.Penalties.Format3 {
-		return nil
-	}
 	isGateway, ownWordMW := data.GatewayBuses(), map[int]float64{}
 	takenMW, givenMW := 0.0, 0.0
 	for _, b := range data.Buses {

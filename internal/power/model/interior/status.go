@@ -36,7 +36,7 @@ func (s Status) Publish(offered []int) {
 // Watched counts the region's lines in service, and the closed ties that start in it, that have an emergency rating.
 func (s Status) Watched() (count int) {
 	f, b := s.StandIn.Frozen, s.Boundary
-	if !f.Wiring.Screened || b.Contingencies.Unguarded {
+	if !f.Wiring.Screened {
 		return 0
 	}
 	for _, rating := range f.LineRatings {

@@ -52,7 +52,7 @@ const (
 	islandColumns
 )
 
-// A linkPiece has a column: it is a piece of a link's cost, or under format 3 the whole link.
+// A linkPiece has a column: it is a piece of a link's cost.
 type linkPiece struct {
 	model.Bid
 	link *Link
@@ -62,9 +62,6 @@ type linkPiece struct {
 func (m *Problem) linkPieces(g group) (pieces []linkPiece) {
 	for _, l := range g.links {
 		p, bids := linkPiece{link: l}, l.HelpBids()
-		if m.Penalties.Format3 {
-			bids = []model.Bid{{LowMW: l.MinMW - l.LeastMW(), HighMW: l.MaxMW - l.LeastMW(), ShiftFactors: []float64{-1, 1 - l.Loss1}}}
-		}
 		for side, bus := range l.At {
 			p.rows[side], _ = slices.BinarySearch(g.islands, m.Island[bus])
 		}
@@ -132,9 +129,7 @@ func (m *Problem) help(g group, islands []totals, shares []float64) {
 			}
 		}
 	}
-	if !m.Penalties.Format3 {
-		split(s, g, pieces, islands, shares)
-	}
+	split(s, g, pieces, islands, shares)
 	for k, p := range pieces {
 		if l := p.link; shares[m.Island[l.At[0]]] != 0 || shares[m.Island[l.At[1]]] != 0 {
 			l.HelpMW += s.columns[islandColumns*len(g.islands)+k].value

@@ -27,7 +27,7 @@ type Network struct {
 	Factor *sparse.Factor // made on first need; a check has none, unless there are capacitors
 
 	unfactored    error // why there is no Factor
-	magnification *measured
+	magnification *Magnification
 	probed        []sparse.Vector // see probes
 	pieces        func() *pieces
 }
@@ -175,5 +175,5 @@ func (m *Problem) RatedOnlyAtTo(t *Tie) bool {
 	for _, end := range t.Ends {
 		ratings[m.SideOf(t, end.Input)] = m.In[end.Input].Ratings().Ties[end.Index]
 	}
-	return model.RatedOnlyAtTo(ratings[0], ratings[1], m.Penalties)
+	return model.RatedOnlyAtTo(ratings[0], ratings[1])
 }

@@ -61,7 +61,7 @@ func TestAuditHostileReportNeverFramesTheLeader(t *testing.T) {
 				}
 			}
 		}
-		if x.Report, x.Equivalent = r, e; e.Validate() != nil || region.ValidateReport(r, e, false) != nil {
+		if x.Report, x.Equivalent = r, e; e.Validate() != nil || region.ValidateReport(r, e) != nil {
 			continue
 		}
 		u, err := leader.Solve(in)

@@ -243,7 +243,7 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 		},
 	} {
 		r := resend(t, honest)
-		if change(r); r.ValidateBids() == nil || region.ValidateReport(r, e, false) == nil {
+		if change(r); r.ValidateBids() == nil || region.ValidateReport(r, e) == nil {
 			t.Errorf("a report passed with %s", name)
 		}
 	}
@@ -313,7 +313,7 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 				Signals: model.Signals{SlopeScale: 1, LargestMultiplier: gridtest.Wildly(random, 11), Closing: round%2 == 0, Step: model.BidStep}}
 			answer, err := r.Step(round, basedOn, slice)
 			if err == nil {
-				err = errors.Join(region.ValidateReport(resend(t, answer), e, false), check.Answer(from, slice, resend(t, answer)))
+				err = errors.Join(region.ValidateReport(resend(t, answer), e), check.Answer(from, slice, resend(t, answer)))
 			}
 			if reports = append(reports, answer); err != nil {
 				t.Fatalf("seed %d, round %d: %v", seed, round, err)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"maps"
-	"sync"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
@@ -19,7 +18,7 @@ func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
 // solveWhole finds the optimum, or a proof that there is none. If it can do neither, it points at a
 // region that stands in the way, if there is one.
 func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
-	m, c, u, err := s.tryConceding(m, true)
+	c, u, err := s.tryWhole(m, true)
 	if _, unfit := errors.AsType[*Unfit](err); !unfit && anyGivesWay(m) && (err != nil || callsForCuts(m, u) && c.violates(u)) {
 		cuttable := m
 		if err == nil {
@@ -41,7 +40,7 @@ func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 }
 
 // tryWhole also returns the copies, if it came to opening them. A solve that is itself an experiment may make none.
-func (s *Solver) tryWhole(m *market.Problem, mayExperiment bool, g guard) (*copies, *model.Update, error) {
+func (s *Solver) tryWhole(m *market.Problem, mayExperiment bool) (*copies, *model.Update, error) {
 	if f := find(m, nil, check.EchoError); f.MissMW > 0 { // the method needs every island to be able to balance
 		return nil, nil, f.Proof(nil)
 	}
@@ -49,7 +48,6 @@ func (s *Solver) tryWhole(m *market.Problem, mayExperiment bool, g guard) (*copi
 	if err != nil {
 		return nil, nil, err
 	}
-	c.guard = g
 	u, err := c.solve(m, mayExperiment)
 	return c, u, err
 }
@@ -63,7 +61,6 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 	if err != nil {
 		return nil, err
 	}
-	c.absurd = sync.OnceValue(c.solver.screener.Absurd)
 	if unfit := c.selfCancelling(opening); unfit != nil {
 		return nil, unfit
 	}
@@ -71,7 +68,6 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 	// the miss is too small for it, a second solve leaves the offers' prices out.
 	for _, costs := range []float64{1, 0} {
 		w := c.whole(opening, costs)
-		c.tried = w
 		if mayExperiment {
 			w.cascade.untried = disclosed
 		}
@@ -116,11 +112,7 @@ const barelyFeasible = "the hard limits can be met only at prices that are too h
 // nearby. Leaving them as they are keeps it where it arose, which a closed breaker there cannot bear.
 // One region's figures can make any of these too much for the exact checks, so each is tried.
 func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[market.RowKey]float64) (u *model.Update, err error) {
-	pricers := []pricer{priceAfresh, w.tetherPrices}
-	if !m.Format3 {
-		pricers = append(pricers, w.keepPrices)
-	}
-	for _, price := range pricers {
+	for _, price := range []pricer{priceAfresh, w.tetherPrices, w.keepPrices} {
 		u, err = w.schedule(m, multipliers, price)
 		if err != nil {
 			return nil, err
@@ -131,7 +123,7 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 		if back := w.takeBack(disclosed, m, u, multipliers); back != nil {
 			return back, nil
 		}
-		err = w.complete(disclosed, u)
+		err = optimal(disclosed, w.copies, u, check.IssuedTolerance)
 		if err == nil {
 			return u, nil
 		}
@@ -151,14 +143,6 @@ func failedRegions(err error) (regions []int) {
 		}
 	}
 	return regions
-}
-
-// complete lists what is over in a schedule that fits, and checks it as every region will.
-func (w *whole) complete(disclosed *market.Problem, u *model.Update) error {
-	if err := w.listBreaches(u); err != nil {
-		return err
-	}
-	return optimal(disclosed, w.copies, u, check.IssuedTolerance)
 }
 
 // survey returns the market of the copies' opening reports, and has them study the outages in its network.

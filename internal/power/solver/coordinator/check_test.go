@@ -132,7 +132,7 @@ func TestHostileReportsNeverGetALeaderBlamed(t *testing.T) {
 			r.Slopes = append(r.Slopes, make([]float64, size))
 			wild(r.Slopes[len(r.Slopes)-1], float64(seed%13))
 		}
-		if hostile.Report = r; region.ValidateReport(r, hostile.Equivalent, false) != nil {
+		if hostile.Report = r; region.ValidateReport(r, hostile.Equivalent) != nil {
 			continue
 		}
 		u, err := NewSolver(hard).Solve(in)

@@ -77,7 +77,7 @@ func (s *Solver) closeCall(m *market.Problem, u *model.Update, pairs []closePair
 		return false
 	}
 	sums, priced := pricedLimits(u)
-	if !m.Format3 && slices.ContainsFunc(sums, needsWholeGrid) {
+	if slices.ContainsFunc(sums, needsWholeGrid) {
 		return true
 	}
 	var unpriced []fullLimit

@@ -123,16 +123,14 @@ func TestACloseCallEndsInTheCentralSolveAndNothingElseDoes(t *testing.T) {
 
 func TestAPricedPairWithALargeFactorIsACloseCall(t *testing.T) {
 	for _, factor := range []float64{90, 110} {
-		for _, p := range []*testPool{newTestPool(), newTestPool().underFormat3()} {
-			data := magnifying(factor)
-			data[1].Lines[0].EmergencyMW, data[1].Lines[1].EmergencyMW = 0, 5000
-			isClose := factor > contingency.MostRoundedFactor && !p.format3
-			if isClose {
-				wantNoDispatchOfBids(t, p)
-			}
-			if iv := p.solve(t, data); endsCentrally(iv) != isClose {
-				t.Errorf("with a factor of %g, and format 3 %t, solved centrally: %t", factor, p.format3, endsCentrally(iv))
-			}
+		p, data := newTestPool(), magnifying(factor)
+		data[1].Lines[0].EmergencyMW, data[1].Lines[1].EmergencyMW = 0, 5000
+		isClose := factor > contingency.MostRoundedFactor
+		if isClose {
+			wantNoDispatchOfBids(t, p)
+		}
+		if iv := p.solve(t, data); endsCentrally(iv) != isClose {
+			t.Errorf("with a factor of %g, solved centrally: %t", factor, endsCentrally(iv))
 		}
 	}
 }

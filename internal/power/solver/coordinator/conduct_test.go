@@ -60,7 +60,7 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 		x := exchanges[c.round]
 		x.answer, x.slice = resend(t, x.answer), resend(t, x.slice)
 		c.alter(&x)
-		if err := cmp.Or(region.ValidateReport(x.answer, e, false), check.Answer(x.basedOn, x.slice, x.answer)); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := cmp.Or(region.ValidateReport(x.answer, e), check.Answer(x.basedOn, x.slice, x.answer)); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("want an error about %q, got %v", c.want, err)
 		}
 	}

@@ -54,7 +54,7 @@ func (iv *interval) checkOutages(fresh map[int]*model.StandIn) error {
 		return err
 	}
 	for i, in := range iv.in {
-		patch, err := check.PatchWith(standIns[i], iv.leader.Skeleton(), market.Contingencies, boundaries[i].Conceding(standIns[i].View(in.StandIn != nil)))
+		patch, err := check.PatchWith(standIns[i], iv.leader.Skeleton(), market.Contingencies, standIns[i].View(in.StandIn != nil))
 		if err != nil {
 			return err
 		}
@@ -72,20 +72,13 @@ func (iv *interval) checkOutages(fresh map[int]*model.StandIn) error {
 // security is what the dispatch lists of its pairs.
 func (iv *interval) security(judged []*grid.Region) gridtest.Security {
 	s := gridtest.SecurityOf(judged)
-	for i, in := range iv.in {
+	for _, in := range iv.in {
 		listing := iv.boundaries[in.Region].Listing()
 		s.Skipped, s.Singular = s.Skipped+listing.Skipped, s.Singular+listing.Singular
 		for _, sum := range listing.Sums {
-			if sum.Unguarded() && !listing.Unguarded {
-				s.UnpricedMW[[2]int{sum.Branch, sum.Contingency}] = sum.OverMW
-			} else if sum.Interface == 0 {
+			if sum.Interface == 0 {
 				s.Shadow[[2]int{sum.Branch, sum.Contingency}] = sum.Shadow
 				s.OverMW[sum.Branch] += sum.OverMW
-			}
-		}
-		for _, l := range judged[i].Lines {
-			if listing.Unguarded {
-				s.Optional[l.ID] = true
 			}
 		}
 	}

@@ -18,7 +18,6 @@ type copies struct {
 	in      []model.Input  // with the copies' reports in place of the disclosures
 	solver  *Solver        // of their rounds; it starts from no pairs, so that every replica finds the same
 	cuts    []*cutGroup    // empty but in the solve that finds them
-	guard
 }
 
 // openCopies opens every region cold, so that nothing that was sent in the rounds

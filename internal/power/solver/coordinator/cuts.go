@@ -196,7 +196,7 @@ func (s *Solver) solveCut(m *market.Problem) *model.Update {
 	if in == nil {
 		return nil
 	}
-	_, u, err := s.tryWhole(withInputs(m, in), false, guard{})
+	_, u, err := s.tryWhole(withInputs(m, in), false)
 	if err != nil {
 		return nil
 	}

@@ -20,12 +20,6 @@ func TestARegionWhoseCapacitorMagnifiesNoFlowIsDispatched(t *testing.T) {
 	}
 }
 
-// Its replicas must agree with those that run the older program.
-func TestFormat3MeasuresLinksAsIfTheyWereBranches(t *testing.T) {
-	_, err := newTestPool().underFormat3().play(calmStar(-0.05001))
-	wantAbout(t, "all but cancels a loop", err)
-}
-
 func calmStar(capacitorPU float64) []*grid.Region {
 	return sketch{regions: []int{1, 2, 2, 2, 2, 3}, loadsMW: []float64{0, 0, 0, 80, 0, 100},
 		gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 6, C1: 50}},

@@ -60,10 +60,10 @@ func fuzzMessages(f *testing.F, data []*grid.Region) {
 			}
 			return err == nil
 		}
-		if e := new(model.Equivalent); decodes(e) && e.Validate() == nil && region.ValidateReport(iv.in[1].Report, e, false) == nil {
+		if e := new(model.Equivalent); decodes(e) && e.Validate() == nil && region.ValidateReport(iv.in[1].Report, e) == nil {
 			solveWith(t, iv.in, model.Input{Region: 2, Equivalent: e, Report: iv.in[1].Report})
 		}
-		if r := new(model.Report); decodes(r) && region.ValidateReport(r, iv.in[1].Equivalent, false) == nil {
+		if r := new(model.Report); decodes(r) && region.ValidateReport(r, iv.in[1].Equivalent) == nil {
 			solveWith(t, iv.in, model.Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
 			solveWith(t, central.in, model.Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})
 			solveWith(t, refused.in, model.Input{Region: 2, Equivalent: iv.in[1].Equivalent, Report: r})

@@ -120,32 +120,6 @@ func TestOutagesWithFactorsOfUpToAHundredThousandAreGuardedAgainstOnTunedGrids(t
 	}
 }
 
-// The loop cancels exactly between the first two reactances.
-func TestAnOutageTooNearResonanceForFormat3IsUncheckedAndOnlyItsOwnPairsAreLeftOut(t *testing.T) {
-	perH := func(iv *interval) (sum float64) {
-		for _, r := range iv.results {
-			sum += r.Outputs.CostPerH
-		}
-		return sum + iv.dispatch.Shortage[3]*iv.data[0].ShortagePrice
-	}
-	guarded := newTestPool().solve(t, nearlySingular(-0.1712736, 0))
-	for _, capacitorPU := range []float64{-0.171274, -0.1712738} {
-		data, others := nearlySingular(capacitorPU, 0), nearlySingular(capacitorPU, 0)
-		for _, r := range others {
-			r.Contingencies = grid.Contingencies{Branches: []int{1, 2, 3, 6, 7, 8}}
-		}
-		iv, want := newTestPool().underFormat3().solve(t, data), newTestPool().solve(t, others)
-		if got, least := iv.security(data).Singular, 2+want.security(others).Singular; got != least {
-			t.Errorf("%d outages are unchecked, not %d", got, least)
-		}
-		for bus, price := range want.dispatch.LMP {
-			wantNear(t, "a price", iv.dispatch.LMP[bus], price, 0.01)
-		}
-		wantNear(t, "the cost", perH(iv), perH(want), 0.01)
-		wantNear(t, "what guarding would add to it", perH(guarded)-perH(iv), 16_000, 100)
-	}
-}
-
 // The loss of line 4 has a factor of about 830 on the capacitor, and an output at bus 1 twenty times that. So the
 // rounding of the outputs can break that pair by 0.01 MW, and the outage must count as unchecked.
 func TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
-	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/region"
 )
@@ -45,23 +44,21 @@ func TestLossPointsFarFromTheFlowsLeaveNoHonestRegionOut(t *testing.T) {
 	}
 }
 
-func TestOnlyFormat4HasFinePartsOfABreakersLosses(t *testing.T) {
-	for _, format3 := range []bool{false, true} {
-		data := lossy(func(r *grid.Region) { r.Penalties.Format3 = format3 })[0]
-		data.Lines[0].MWPerRad = grid.BreakerMWPerRad
-		data.Links = []grid.Link{grid.CaseLink{ID: 1, From: 1, To: 4}.Between(1, 3)} // so both its ends are at the boundary
-		e, report, err := region.New().Open(data)
-		if err != nil {
-			t.Fatal(err)
-		}
-		tangents := resend(t, &report.Ratings.Tangents)
-		report.Ratings.Tangents = *tangents
-		if taken := check.Tangents(report, grid.Penalties{Format3: true}) == nil; taken != format3 {
-			t.Fatalf("under format 3, %+v is taken: %v", tangents, taken)
-		}
-		tangents.Pieces[0].Fine = []float64{1e6, -1e6}
-		if region.ValidateReport(report, e, false) == nil {
-			t.Error("a fine part may be of any size")
-		}
+func TestTheFinePartsOfABreakersLossesAreSentAndBounded(t *testing.T) {
+	data := lossy(nil)[0]
+	data.Lines[0].MWPerRad = grid.BreakerMWPerRad
+	data.Links = []grid.Link{grid.CaseLink{ID: 1, From: 1, To: 4}.Between(1, 3)} // so both its ends are at the boundary
+	e, report, err := region.New().Open(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tangents := resend(t, &report.Ratings.Tangents)
+	report.Ratings.Tangents = *tangents
+	if len(tangents.Pieces[0].Fine) == 0 {
+		t.Fatalf("%+v have no fine parts", tangents)
+	}
+	tangents.Pieces[0].Fine = []float64{1e6, -1e6}
+	if region.ValidateReport(report, e) == nil {
+		t.Error("a fine part may be of any size")
 	}
 }

@@ -6,37 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
 )
-
-// Region 2 is honest, and the honest dispatch overloads none of its lines. Replicas that all lie solve without its pairs. That
-// overloads so many that it is absurd, which is all that its auditors ask of the mark.
-func TestReplicasThatAllLieCannotMakeAnHonestRegionAbsurd(t *testing.T) {
-	const lines = 102
-	data := func(loadMW float64) []*grid.Region {
-		data := throughFlow(lines, 4, loadMW)
-		for i := range data[1].Lines {
-			data[1].Lines[i].EmergencyMW = 1 + 0.001*float64(i)
-		}
-		return data
-	}
-	p := newTestPool()
-	p.solve(t, data(10))
-	signed := p.standIns[2]
-	p.absent = map[int]bool{2: true}
-	honest := p.solve(t, data(900))
-	p.standIns[2] = forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)
-	iv, _ := p.play(data(900))
-	iv.in[1].StandIn, iv.boundaries[2].Contingencies = signed, contingency.Count{Unguarded: true}
-	if err := iv.checkOutages(iv.standIns); err == nil {
-		t.Errorf("the auditors pass %.0f MW of imports at $%.0f; the honest dispatch has %.0f MW at $%.0f",
-			iv.dispatch.MW[1], iv.dispatch.LMP[2], honest.dispatch.MW[1], honest.dispatch.LMP[2])
-	}
-}
 
 // The injection at a boundary bus moves no line's flow, so no check of a claim sees it. The held region's payment is worked out from it.
 func TestARegionCannotChooseWhatItsLoadPaysWhileItIsHeld(t *testing.T) {
@@ -61,20 +35,14 @@ func TestARegionCannotChooseWhatItsLoadPaysWhileItIsHeld(t *testing.T) {
 
 // Replicas that all lie solve as if the held region had no emergency ratings. Its auditors have the true stand-in.
 func TestAuditorsDeclineADispatchThatIgnoresAHeldRegionsOwnPairs(t *testing.T) {
-	for _, unguarded := range []bool{false, true} {
-		p := newTestPool()
-		p.format3 = unguarded
-		p.solve(t, throughFlow(2, 4, 10))
-		signed := p.standIns[2]
-		p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)
-		iv, _ := p.play(throughFlow(2, 4, 600))
-		iv.in[1].StandIn = signed
-		want := "over its relaxed emergency rating"
-		if unguarded {
-			iv.boundaries[2].Contingencies, want = contingency.Count{Unguarded: true}, "its figures are ordinary"
-		}
-		if err := iv.checkOutages(iv.standIns); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
+	p := newTestPool()
+	p.solve(t, throughFlow(2, 4, 10))
+	signed := p.standIns[2]
+	p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)
+	iv, _ := p.play(throughFlow(2, 4, 600))
+	iv.in[1].StandIn = signed
+	want := "over its relaxed emergency rating"
+	if err := iv.checkOutages(iv.standIns); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want %q", err, want)
 	}
 }

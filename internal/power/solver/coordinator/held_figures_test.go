@@ -109,10 +109,4 @@ func TestAStandInCannotMisstateItsLosses(t *testing.T) {
 			t.Errorf("%s: it passes", name)
 		}
 	}
-	claim := *honest[1].Claim(iv.final)
-	claim.Penalties.Format3 = true
-	if claim.Consistent(&outline) == nil {
-		t.Error("format 3 takes a stand-in that its programs cannot read")
-	}
-	reservingPool().solve(t, lossy(func(r *grid.Region) { r.Penalties.Format3 = true }))
 }

@@ -105,12 +105,9 @@ func TestAStandInMustAgreeWithItsNote(t *testing.T) {
 	}
 	for name, spoil := range map[string]func(c *closed){
 		"the pool has no contingencies": func(c *closed) { c.Contingencies = grid.Contingencies{} },
-		"it calls itself unguarded": func(c *closed) {
-			c.StandIn.Screened.Count.Unguarded, c.Result.Boundary.Contingencies.Unguarded = true, true
-		},
-		"its note has another rating": func(c *closed) { c.Report.Note.RatesMW[0]++ },
-		"its note has another pair":   func(c *closed) { c.Report.Note.Pairs = append(c.Report.Note.Pairs, contingency.OwnPair{}) },
-		"its note has another flow":   func(c *closed) { c.Report.Note.LocalMW = append(c.Report.Note.LocalMW, 0) },
+		"its note has another rating":   func(c *closed) { c.Report.Note.RatesMW[0]++ },
+		"its note has another pair":     func(c *closed) { c.Report.Note.Pairs = append(c.Report.Note.Pairs, contingency.OwnPair{}) },
+		"its note has another flow":     func(c *closed) { c.Report.Note.LocalMW = append(c.Report.Note.LocalMW, 0) },
 		"a rest makes up its flow": func(c *closed) {
 			sc := c.StandIn.Screened
 			line, restMW := sc.Sheet[0].Branch, 4e-4
@@ -162,14 +159,6 @@ func TestAuditorsCheckAHeldRegionsTakeBack(t *testing.T) {
 	b.Back.Angles[0] += 1e-4
 	if check.ExactStandIn(iv.standIns[2], b, hard, 1, iv.boundaries) == nil {
 		t.Error("a take-back may leave the region out of balance")
-	}
-}
-
-func TestABorderListsNoOverloadWithoutAPriceUnlessItIsUnguarded(t *testing.T) {
-	b := honest(t).Result.Boundary
-	b.Breaches = []contingency.Breach{{Line: 1, Outage: 3, OverMW: 2}}
-	if err := b.ValidateBorder(); err == nil || !strings.Contains(err.Error(), "unguarded") {
-		t.Errorf("got %v", err)
 	}
 }
 

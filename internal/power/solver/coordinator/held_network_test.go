@@ -28,41 +28,6 @@ func TestACentralSolveTakesNoLongerWithALargeRegionHeld(t *testing.T) {
 	}
 }
 
-// The region leaves the loop of withVastLoop, so the try by its network fails. Each try may take what the whole grid does.
-func TestALargeHeldRegionCannotForceADenseCentralSolve(t *testing.T) {
-	t.Parallel()
-	const id, tries = 1_000_000, 3
-	w, err := synth.Generate(synth.Options{Seed: 2, Regions: 10, Buses: 4500, Intervals: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	p, data := overduePool().underFormat3(), priced(w.Regions(1))
-	for _, r := range data {
-		r.Contingencies.Branches, r.ContingencyPriceCap = []int{id + 2}, 2000
-	}
-	p.solve(t, data)
-	present, liar := p.leader.Worked(), gridtest.Largest(data).ID
-	lie, err := refrozen(p.standIns[liar], func(f *model.Frozen) {
-		withVastLoop(f, 1e7)
-		f.Wiring.Buses[len(f.Wiring.Buses)-1] = id
-		loop := f.Wiring.Lines[len(f.Wiring.Lines)-3:]
-		for i := range loop {
-			loop[i].ID, loop[i].To = id+i, id
-		}
-	})
-	if !takes(lie, err) {
-		t.Fatal("the region could not leave this stand-in:", err)
-	}
-	p.absent, p.standIns[liar] = map[int]bool{liar: true}, lie
-	iv, err := p.play(data)
-	if err := iv.declined(0, err); err != nil {
-		t.Fatal(err)
-	}
-	if held := p.leader.Worked() - present; held > tries*present*5/4 {
-		t.Errorf("it took %v with the region present, and %v with its loop held", present, held)
-	}
-}
-
 // withSlippingLoops hangs a bus between two of the boundary's, by two loops that each cancel but for a share. That magnifies the
 // rounding of its lines' terms, though they carry ordinary flows and nothing about the region is absurd.
 func withSlippingLoops(f *model.Frozen, share float64, rating model.Rating) {
@@ -105,8 +70,8 @@ func TestALargeHeldRegionWhoseSheetSlipsFromItsNetworkIsSolvedInOneTry(t *testin
 		}
 		p.absent, p.standIns[liar.ID] = map[int]bool{liar.ID: true}, lie
 		iv, err := p.play(data)
-		if err := iv.declined(0, err); err != nil || iv.boundaries[liar.ID].Contingencies.Unguarded {
-			t.Errorf("%+v: the interval should be saved with nothing conceded: %v", rating, err)
+		if err := iv.declined(0, err); err != nil {
+			t.Errorf("%+v: the interval should be saved: %v", rating, err)
 		}
 		if held := p.leader.Worked() - present; held > present*3/2 {
 			t.Errorf("%+v: it took %v with the region present, and %v with it held", rating, present, held)

@@ -134,32 +134,27 @@ func TestALinkWithAnAbsentEndIsHeldAsFarAsTheOtherAllows(t *testing.T) {
 
 func TestALinkWithAnAbsentEndComesBackAfterADip(t *testing.T) {
 	first, both := map[int]bool{1: true}, map[int]bool{1: true, 2: true}
-	for _, format3 := range []bool{false, true} {
-		eachWay(t, func(t *testing.T, p *testPool) {
-			inForceMW := map[int]float64{}
-			for n, c := range []struct {
-				absent            map[int]bool
-				maxMW, ramp       float64 // the To end's, which has the link out at 0 MW
-				wantMW, format3MW float64
-			}{
-				{nil, 100, 0, 100, 100}, {first, 40, 0, 40, 40}, {first, 100, 0, 100, 40}, {both, 100, 0, 100, 40},
-				{nil, 100, 0, 100, 100}, {first, 0, 0, 0, 0}, {first, 100, 12, 60, 0}, {first, 150, 12, 100, 0},
-			} {
-				data := priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.Ramp, to.InService = c.maxMW, c.ramp, c.maxMW > 0 }))
-				for i, r := range data {
-					data[i] = r.Under(grid.Market{RampMinutes: 5, Penalties: r.Penalties}.WithFormat3(format3), inForceMW)
-					data[i].Date(uint64(n))
-				}
-				if format3 {
-					c.wantMW = c.format3MW
-				}
-				p.absent = c.absent
-				l := linkOf(p.solve(t, data))
-				wantNear(t, fmt.Sprint("the link in interval ", n), l.MW, c.wantMW, 0)
-				inForceMW[grid.LinkStart(l.Link)] = l.MW
+	eachWay(t, func(t *testing.T, p *testPool) {
+		inForceMW := map[int]float64{}
+		for n, c := range []struct {
+			absent      map[int]bool
+			maxMW, ramp float64 // the To end's, which has the link out at 0 MW
+			wantMW      float64
+		}{
+			{nil, 100, 0, 100}, {first, 40, 0, 40}, {first, 100, 0, 100}, {both, 100, 0, 100},
+			{nil, 100, 0, 100}, {first, 0, 0, 0}, {first, 100, 12, 60}, {first, 150, 12, 100},
+		} {
+			data := priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.Ramp, to.InService = c.maxMW, c.ramp, c.maxMW > 0 }))
+			for i, r := range data {
+				data[i] = r.Under(grid.Market{RampMinutes: 5, Penalties: r.Penalties}, inForceMW)
+				data[i].Date(uint64(n))
 			}
-		})
-	}
+			p.absent = c.absent
+			l := linkOf(p.solve(t, data))
+			wantNear(t, fmt.Sprint("the link in interval ", n), l.MW, c.wantMW, 0)
+			inForceMW[grid.LinkStart(l.Link)] = l.MW
+		}
+	})
 }
 
 // The link carries just its own losses, so all that it delivers is rounding.

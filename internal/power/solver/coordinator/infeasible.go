@@ -51,7 +51,7 @@ func probe(m *market.Problem, weights []model.Weight) *market.Problem {
 	if err != nil || c.each(func(i int, in *model.Input) error {
 		in.Report = c.regions[i].Reopen(weighed[in.Region])
 		in.Report.Slopes = nil // which a proof has no use for, and which would keep the requirements out of the market
-		return region.ValidateReport(in.Report, in.Equivalent, m.Format3)
+		return region.ValidateReport(in.Report, in.Equivalent)
 	}) != nil {
 		return nil
 	}

@@ -47,12 +47,6 @@ func TestTwoFalseLossPartsCannotOffsetEachOther(t *testing.T) {
 		out.Parts[bus].Loss += by
 	}
 	wantAbout(t, "its network gives", c.verdict())
-	for _, r := range []*model.Ratings{&c.basedOn.Ratings, &c.Report.Ratings, &c.StandIn.Ratings, &c.Result.Boundary.Ratings} {
-		r.Tangents.Pieces[0].LowFactor, r.Tangents.Pieces[0].HighFactor = -20, 20
-	}
-	if c.verdict() == nil {
-		t.Error("two false loss parts pass")
-	}
 }
 
 // Region 1 has a capacitor and a phase shifter, beside which no range holds.

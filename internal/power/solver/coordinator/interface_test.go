@@ -297,7 +297,7 @@ func TestRandomHardInterfacesAreKeptOrProvenImpossible(t *testing.T) {
 func TestMalformedRatingsAreRejected(t *testing.T) {
 	in := newTestPool().solve(t, limited(t, hard, 5)).in[1]
 	unlimited := func(id int) grid.LimitedInterface { return grid.Interface{ID: id}.Unlimited() }
-	eachFails(t, in.Report, func(r *model.Report) error { return region.ValidateReport(r, in.Equivalent, false) },
+	eachFails(t, in.Report, func(r *model.Report) error { return region.ValidateReport(r, in.Equivalent) },
 		func(r *model.Report) { r.Ratings.Ties = append(r.Ratings.Ties, model.Rating{}) },
 		func(r *model.Report) { r.Ratings.Ties[0].LimitMW = -1 },
 		func(r *model.Report) { r.Ratings.Ties[0].EmergencyMW = 2 * grid.MaxMW },

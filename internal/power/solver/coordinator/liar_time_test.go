@@ -123,8 +123,6 @@ func TestTimeOfALiarsNetwork(t *testing.T) {
 					end = fmt.Sprint("REFUSED: ", err)
 				} else if iv.leftOut[liar] != nil {
 					end = "saved without it"
-				} else if iv.boundaries[liar].Contingencies.Unguarded {
-					end = "saved with it unguarded"
 				}
 				central := len(iv.updates) > 0 && iv.updates[len(iv.updates)-1].Slices[0].Disclose
 				fmt.Printf("%-18s %-7s meter %5.1f s  wall %5.1f s  %2d rounds  central %-5v  %s\n", lie.name, how, (p.leader.Worked() - worked).Seconds(), iv.solving.Seconds(), iv.round, central, end)

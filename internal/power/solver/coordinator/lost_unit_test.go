@@ -93,12 +93,9 @@ func TestAUnitThatMayBeLostCanBeOffAtADeadBus(t *testing.T) {
 	c := grid.Case{BaseMVA: 100, Buses: []grid.CaseBus{{Bus: grid.Bus{ID: 1, LoadMW: 50}}, {Bus: grid.Bus{ID: 2}}},
 		Branches: []grid.CaseBranch{{ID: 1, From: 1, To: 2, ReactancePU: 0.1}},
 		Gens:     []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 300, C1: 10}, {ID: 2, Bus: 2, MaxMW: 80}}}
-	for _, format3 := range []bool{false, true} {
-		data := priced(losing(c.Split(map[int]int{1: 1, 2: 1}), []grid.NamedContingency{{Gens: []int{2}}}))
-		data[0].Penalties.Format3 = format3
-		if out := newTestPool().solve(t, data).published[1]; !out.Borrows(2) || len(out.Dead) != 1 {
-			t.Errorf("the dead buses are %v", out.Dead)
-		}
+	data := priced(losing(c.Split(map[int]int{1: 1, 2: 1}), []grid.NamedContingency{{Gens: []int{2}}}))
+	if out := newTestPool().solve(t, data).published[1]; !out.Borrows(2) || len(out.Dead) != 1 {
+		t.Errorf("the dead buses are %v", out.Dead)
 	}
 }
 

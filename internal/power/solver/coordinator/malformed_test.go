@@ -122,7 +122,7 @@ func TestAMalformedStandInIsRejected(t *testing.T) {
 func TestAMalformedReportIsRejected(t *testing.T) {
 	type R = *model.Report
 	c := honest(t)
-	valid := func(r R) error { return region.ValidateReport(r, &c.StandIn.Equivalent, false) }
+	valid := func(r R) error { return region.ValidateReport(r, &c.StandIn.Equivalent) }
 	afterRound := func(r R, lines []model.Limit) {
 		r.Monitored, r.BaseMW, r.Slopes = lines, make([]float64, 2+len(lines)), nil
 	}

@@ -81,19 +81,17 @@ func TestAnOutageIsGuardedAgainstAlikeWhetherOrNotItIsNamed(t *testing.T) {
 
 // The unit at bus 2 is lost, and all its output then comes over a tie of 60 MW.
 func TestAVastUnitIsPickedUpByATinyOne(t *testing.T) {
-	for format3, wantOverMW := range map[bool]float64{false: 40, true: 0} {
-		tie := sketchedLine(1, 2, 0.1, 0)
-		tie.EmergencyMW = 60
-		data := priced(sketch{regions: []int{1, 2}, loadsMW: []float64{0, 100}, gens: []grid.Gen{{Bus: 1, C1: 50}, {Bus: 2, C1: 10}}, branches: []grid.CaseBranch{tie}}.split())
-		for i, maxMW := range []float64{0.0009, 1e7} {
-			data[i].Gens[0].MaxMW, data[i].ContingencyPriceCap, data[i].Contingencies.Format3 = maxMW, 2000, format3
-		}
-		p := newTestPool()
-		p.unjudged = true
-		iv := p.solve(t, losing(data, []grid.NamedContingency{{Gens: []int{2}}}))
-		wantNear(t, "the overload", iv.security(data).OverMW[1], wantOverMW, 1e-3)
-		if n := countOf(iv); (n.Checked == 1) == format3 {
-			t.Errorf("the count is %+v", n)
-		}
+	tie := sketchedLine(1, 2, 0.1, 0)
+	tie.EmergencyMW = 60
+	data := priced(sketch{regions: []int{1, 2}, loadsMW: []float64{0, 100}, gens: []grid.Gen{{Bus: 1, C1: 50}, {Bus: 2, C1: 10}}, branches: []grid.CaseBranch{tie}}.split())
+	for i, maxMW := range []float64{0.0009, 1e7} {
+		data[i].Gens[0].MaxMW, data[i].ContingencyPriceCap = maxMW, 2000
+	}
+	p := newTestPool()
+	p.unjudged = true
+	iv := p.solve(t, losing(data, []grid.NamedContingency{{Gens: []int{2}}}))
+	wantNear(t, "the overload", iv.security(data).OverMW[1], 40, 1e-3)
+	if n := countOf(iv); n.Checked != 1 {
+		t.Errorf("the count is %+v", n)
 	}
 }

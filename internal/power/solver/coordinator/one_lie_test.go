@@ -8,7 +8,6 @@ import (
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
@@ -24,7 +23,6 @@ func TestBoundaryValuesThatAreMalformedInOneFigureAreRejected(t *testing.T) {
 		func(b *model.Boundary) { b.Angles[0], b.FineAngles = math.Inf(1), nil },
 		func(b *model.Boundary) { b.Prices[0], b.FinePrices = math.Inf(1), nil },
 		func(b *model.Boundary) { b.InterfaceLinesMW, b.InterfaceBackMW = []float64{0}, []float64{0} },
-		func(b *model.Boundary) { b.Breaches = []contingency.Breach{{Line: 3, Outage: 4, OverMW: 1}} },
 		func(b *model.Boundary) { b.RelaxationMW = -b.RelaxationMW },
 		func(b *model.Boundary) { b.Ratings.Supplies = make(model.Supplies, len(b.Ties)+1) },
 		func(b *model.Boundary) { b.Meters[0].FlowMW = math.Inf(1) },

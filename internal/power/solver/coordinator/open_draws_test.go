@@ -27,9 +27,7 @@ func TestTheRoundingOfPricesAtAHighCapFloodsNobody(t *testing.T) {
 			}
 		}
 	}
-	for id, b := range newTestPool().centrally().playUnjudged(t, data).boundaries {
-		if len(b.Breaches) > 0 {
-			t.Errorf("in region %d, %d overloads have no price", id, len(b.Breaches))
-		}
+	if iv := newTestPool().centrally().playUnjudged(t, data); len(iv.leftOut) > 0 {
+		t.Errorf("left out: %v", iv.leftOut)
 	}
 }

@@ -21,11 +21,8 @@ func (w *whole) solve() error {
 	halfTime := meter.Spent + (meter.Limit-meter.Spent)/2
 	// Until half time, the iterations are counted from the last pass. A solve that still takes in
 	// pairs is getting somewhere, and to give up on it might have an honest region left out.
-	lastPassAt, floodedAt := 0, meter.Spent+heldWork
+	lastPassAt := 0
 	for w.problem.Iterations()-lastPassAt < maxCentralIterations && !meter.Exhausted() {
-		if w.mayConcede && w.flooded(meter.Spent > floodedAt) {
-			return errFlooded
-		}
 		if meter.Spent > halfTime {
 			lastPassAt = 0
 			if unfit := w.flooder(); unfit != nil {
@@ -86,7 +83,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 			localMW[i] = w.in[i].StandIn.View(true).LocalMW
 			return
 		}
-		flows := contingency.Flows{MW: w.flowsMW(i), Give: give, Elsewhere: screener.Elsewhere(i) != 0, Flooded: w.in[i].Flooded, Search: search}
+		flows := contingency.Flows{MW: w.flowsMW(i), Give: give, Elsewhere: screener.Elsewhere(i) != 0, Search: search}
 		w.in[i].Report.Note = r.Screen(flows, angles[i])
 		localMW[i] = w.in[i].Report.Note.LocalMW
 	})
@@ -99,7 +96,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	for _, f := range flow.Screen() {
 		names = append(names, f.Name)
 	}
-	found := slices.DeleteFunc(screener.Describe(names), screener.LetsGo)
+	found := screener.Describe(names)
 	m.Meter.Add(int64(len(found)), market.FoundPairNs)
 	m.Meter.Add(w.ownPairs()/int64(len(dense.Lanes{})), 2*market.MultiplicationNs) // a bound for each block
 	w.refine(found)
@@ -114,13 +111,16 @@ func (w *whole) flowsMW(i int) (flowsMW []float64) {
 	return flowsMW
 }
 
+// sparePairs is how many that are not over one screening may take in for absent regions' lines.
+const sparePairs = 1000
+
+// mostPlainFactor is exceeded only by a pair on a loop of which a capacitor cancels nine tenths.
+const mostPlainFactor = 10
+
 // takeIn adds those of some pairs that are new, unless none of them is over, and reports whether it did. None
 // is ever let go, so that this must end.
 func (w *whole) takeIn(pairs []contingency.Pair, atOptimum bool) bool {
 	pairs = slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] })
-	if w.mayConcede {
-		pairs = w.rationed(pairs, atOptimum)
-	}
 	worstMW, totalMW := 0.0, 0.0
 	var over, opposites []contingency.Pair
 	foreseen := map[contingency.Name]bool{}
@@ -148,7 +148,7 @@ func (w *whole) takeIn(pairs []contingency.Pair, atOptimum bool) bool {
 			w.cascade.foreseen[len(w.pairs)] = foreseen[p.Name]
 			w.held[model.LimitOf(p)], w.pairs = true, append(w.pairs, model.SumOfPair(p, w.market.ContingencyPriceCap))
 			w.addSum(&w.pairs[len(w.pairs)-1])
-			if factor := math.Abs(p.Factor); factor > contingency.MostPlainFactor {
+			if factor := math.Abs(p.Factor); factor > mostPlainFactor {
 				w.problem.Magnify(factor)
 			}
 		}
@@ -294,7 +294,6 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	w.solver.tellOfOutages(u)
 	for i, r := range w.regions {
 		slice := &u.Slices[i]
-		slice.Flooded = w.in[i].Flooded
 		if r == nil {
 			slice.Cuts = w.in[i].StandIn.Cuts
 			continue

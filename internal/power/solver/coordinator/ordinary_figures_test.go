@@ -236,7 +236,7 @@ func (iv *interval) declined(liar int, err error) error {
 		}
 		var patch *contingency.Patch
 		var audit *contingency.Audit
-		if patch, err = check.PatchWith(standIns[i], iv.leader.Skeleton(), iv.leader.Contingencies, boundaries[i].Conceding(standIns[i].View(absent))); err == nil {
+		if patch, err = check.PatchWith(standIns[i], iv.leader.Skeleton(), iv.leader.Contingencies, standIns[i].View(absent)); err == nil {
 			audit, err = check.OpenBrief(patch, standIns[i], &boundaries[i], iv.boundaries, absent, briefs[i])
 		}
 		if err == nil {

@@ -24,7 +24,7 @@ func TestNoRegionCanOpenOrRateAnEquivalentTie(t *testing.T) {
 		e := model.Equivalent{Region: 1, Buses: []int{1}, Ties: []grid.Tie{tie}}
 		report := model.Report{BaseMW: []float64{0}, SlopeScale: 1, Ratings: ratings}
 		standIn := model.StandIn{Frozen: model.Frozen{Equivalent: e, InjectionsMW: []float64{0}, Angles: []float64{0}, Ratings: ratings}}
-		for _, err := range []error{region.ValidateReport(&report, &e, false), standIn.Validate()} {
+		for _, err := range []error{region.ValidateReport(&report, &e), standIn.Validate()} {
 			if honest := what == "nothing"; honest != (err == nil) || !honest && !errors.Is(err, grid.ErrEquivalent) {
 				t.Errorf("with %s: %v", what, err)
 			}

@@ -308,7 +308,7 @@ func TestMalformedViolationsAreRejected(t *testing.T) {
 		}
 	}
 	report := resend(t, in.Report)
-	if report.Monitored[0].Branch = in.Equivalent.Ties[0].ID; region.ValidateReport(report, in.Equivalent, false) == nil {
+	if report.Monitored[0].Branch = in.Equivalent.Ties[0].ID; region.ValidateReport(report, in.Equivalent) == nil {
 		t.Error("a report passed that monitors a tie")
 	}
 }

@@ -82,7 +82,6 @@ type testPool struct {
 	absent    map[int]bool
 	judgeHeld bool // the prices of a dispatch with stand-ins are checked too
 	unjudged  bool // there is no independent check, but only those of the regions and the witness
-	format3   bool // the data is put under that format's rules
 	minRounds uint64
 	lateness  func(region int, round uint64) int  // ticks by which an answer is late
 	before    func(iv *interval)                  // runs before each solve
@@ -140,11 +139,6 @@ func newTestPool() *testPool {
 		standIns: map[int]*model.StandIn{}, covered: map[int]*grid.Region{}, published: map[int]*model.Outputs{}, priced: map[int]map[[2]int]float64{}}
 }
 
-func (p *testPool) underFormat3() *testPool {
-	p.format3 = true
-	return p
-}
-
 // solve plays an interval that must end with a right answer.
 func (p *testPool) solve(t testing.TB, data []*grid.Region) *interval {
 	t.Helper()
@@ -172,9 +166,6 @@ func (p *testPool) refuse(t testing.TB, data []*grid.Region) (*interval, *model.
 func (p *testPool) play(data []*grid.Region) (*interval, error) {
 	iv := &interval{testPool: p, data: data, in: make([]model.Input, len(data)), basedOn: map[int]uint64{},
 		mail: map[int][]letter{}, nextFree: map[int]int{}, leftOut: map[int]error{}}
-	for i := 0; p.format3 && i < len(data); i++ {
-		data[i].Penalties.Format3, data[i].Contingencies.Format3 = true, true
-	}
 	p.leader.Penalties, p.witness.Penalties = data[0].Penalties, data[0].Penalties
 	p.leader.Contingencies, p.witness.Contingencies = data[0].Contingencies, data[0].Contingencies
 	var present []int
@@ -231,7 +222,7 @@ func (iv *interval) open(i int) error {
 	if iv.data[i].Contingencies.On() {
 		iv.in[i].Lines, iv.in[i].Wiring = iv.regions[id].Lines(), iv.regions[id].Wiring()
 	}
-	return iv.hear(letter{i, 0, report, errors.Join(region.ValidateReport(report, e, iv.leader.Penalties.Format3), check.Opening(report), check.Exports(report, e, iv.data[i].Penalties))})
+	return iv.hear(letter{i, 0, report, errors.Join(region.ValidateReport(report, e), check.Opening(report), check.Exports(report, e, iv.data[i].Penalties))})
 }
 
 func (iv *interval) hear(l letter) error {
@@ -303,7 +294,7 @@ func (iv *interval) issue() error {
 		if err != nil {
 			return err
 		}
-		fault := errors.Join(region.ValidateReport(report, in.Equivalent, iv.leader.Penalties.Format3), check.Answer(in.Report, &u.Slices[i], report))
+		fault := errors.Join(region.ValidateReport(report, in.Equivalent), check.Answer(in.Report, &u.Slices[i], report))
 		if fault == nil && iv.optimiser(in.Region) == Optimiser(iv.regions[in.Region]) {
 			fault = iv.judgeAnswer(i, report, &u.Slices[i])
 		}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 
@@ -27,16 +26,4 @@ func TestAStandInHasTheTakeBackOfItsSchedule(t *testing.T) {
 	claim.StandIn = new(*claim.StandIn)
 	claim.StandIn.BackMW = slices.Repeat([]float64{1e-4}, len(claim.StandIn.BusMW))
 	wantReason(t, 0, region.CheckFollows(claim, iv.inputs[iv.final-1][0].Report, &iv.updates[iv.final-1].Slices[0]), "does not take back")
-}
-
-// Each entry costs the region a solve.
-func TestAScheduleCannotListOneFloodedLineOverAndOver(t *testing.T) {
-	iv := floodedByAll(t, magnifying(50), 5)
-	in, slice := iv.inputs[iv.final-1][1], iv.updates[iv.final-1].Slices[1]
-	r, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, iv.leader.rules())
-	if err != nil {
-		t.Fatal(err)
-	}
-	slice.Breaches = slices.Repeat(slice.Breaches, 2)
-	wantReason(t, 0, cmp.Or(r.Resurvey(iv.leader.Skeleton()), r.CheckExact(&slice, 1)), "in order")
 }

@@ -19,7 +19,7 @@ type refined struct {
 
 // refine gives large factors all their digits.
 func (w *whole) refine(pairs []contingency.Pair) {
-	if w.market.Format3 || !slices.ContainsFunc(pairs, contingency.Pair.NeedsWholeGrid) {
+	if !slices.ContainsFunc(pairs, contingency.Pair.NeedsWholeGrid) {
 		return
 	}
 	if w.refined.grid == nil {

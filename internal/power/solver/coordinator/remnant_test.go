@@ -60,6 +60,4 @@ func TestNoRegionTakesAFalseAccountOfWhatSurvivesLostUnits(t *testing.T) {
 		})
 		wantAbout(t, c.want, err)
 	}
-	old := newTestPool().underFormat3().playUnjudged(t, besideTinyUnits(1e-12))
-	wantAbout(t, "only one fleet", old.auditChanged(1, func(b *contingency.Brief) { b.Docket.Remnants = []contingency.Fleet{{Without: 1}} }))
 }

@@ -24,10 +24,10 @@ import (
 // resonance says why nothing may be solved on a market's network, or returns nil. It is an *Unfit unless even the saved networks
 // resonate, which takes a change in the pool's members or ties.
 func resonance(m *market.Problem) error {
-	if !resonates(m.Network, m.Meter, m.Format3) {
+	if !resonates(m.Network, m.Meter) {
 		return nil
 	}
-	loop := describeLoop(m.Network, m.Meter, m.Format3)
+	loop := describeLoop(m.Network, m.Meter)
 	// The regions that have switched are let in one by one. The halving ends on one that the network was calm without.
 	changed := switched(m)
 	calm, resonant := 0, len(changed)
@@ -44,8 +44,8 @@ func resonance(m *market.Problem) error {
 	return &Unfit{Region: m.In[changed[calm]].Region, Loop: loop.Cause}
 }
 
-func resonates(n *market.Network, meter *market.Meter, format3 bool) bool {
-	return n.Magnification(meter, format3).Factor > mostMagnification
+func resonates(n *market.Network, meter *market.Meter) bool {
+	return n.Magnification(meter).Factor > mostMagnification
 }
 
 // switched lists the inputs whose network is not their saved one. Those with a capacitor come last. So
@@ -79,12 +79,12 @@ func resonatesWithout(m *market.Problem, leftOut []int) bool {
 		in[i] = model.Input{Region: in[i].Region, StandIn: cmp.Or(in[i].Saved, model.EmptyStandIn(in[i].Region))}
 	}
 	n, err := market.NewNetwork(in)
-	return err != nil || resonates(n, m.Meter, m.Format3)
+	return err != nil || resonates(n, m.Meter)
 }
 
 // describeLoop names the capacitor of a network that resonates. A region's own lines are not public, so those go by their boundary buses.
-func describeLoop(n *market.Network, meter *market.Meter, format3 bool) *model.Failure {
-	capacitor := n.Magnification(meter, format3).Capacitor
+func describeLoop(n *market.Network, meter *market.Meter) *model.Failure {
+	capacitor := n.Magnification(meter).Capacitor
 	e := n.Edges[capacitor]
 	regions := slices.Compact([]int{n.Equivalents[n.Owner(e.From)].Region, n.Equivalents[n.Owner(e.To)].Region})
 	name := fmt.Sprintf("in region %d", regions[0])
@@ -120,8 +120,8 @@ func CheckEquivalents(equivalents []*model.Equivalent) error {
 	if err != nil {
 		return err
 	}
-	if meter := market.NewMeter(); resonates(n, meter, false) {
-		return describeLoop(n, meter, false)
+	if meter := market.NewMeter(); resonates(n, meter) {
+		return describeLoop(n, meter)
 	}
 	return nil
 }

@@ -57,13 +57,8 @@ func TestALoopThatResonatesCannotHideAmongOthers(t *testing.T) {
 		}
 		e.Links = append(e.Links, sparse.Edge{To: bus, Weight: 1000}, sparse.Edge{To: bus, Weight: -1000 / (1 - 1/factor)})
 	}
-	n, err := market.NewNetwork([]model.Input{{Region: 1, Equivalent: e}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	wantNear(t, "the magnification", n.Magnification(market.NewMeter(), true).Factor, 2000, 1e-3)
 
-	// The same loops lie between two regions. Each has a tie of 1,000 MW a radian, and returns by a breaker.
+	// The loops lie between two regions. Each has a tie of 1,000 MW a radian, and returns by a breaker.
 	own, far := &model.Equivalent{Region: 1, Buses: []int{1}}, &model.Equivalent{Region: 2, Buses: []int{1000}}
 	tie := func(bus int, mwPerRad float64) {
 		b := grid.Branch{ID: bus, From: bus, To: 1000, InService: true, MWPerRad: mwPerRad}
@@ -76,9 +71,9 @@ func TestALoopThatResonatesCannotHideAmongOthers(t *testing.T) {
 			tie(1+l.To, 1000)
 		}
 	}
-	n, err = market.NewNetwork([]model.Input{{Region: 1, Equivalent: own}, {Region: 2, Equivalent: far}})
+	n, err := market.NewNetwork([]model.Input{{Region: 1, Equivalent: own}, {Region: 2, Equivalent: far}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantNear(t, "the magnification between regions", n.Magnification(market.NewMeter(), false).Factor, 2000, 1e-3)
+	wantNear(t, "the magnification between regions", n.Magnification(market.NewMeter()).Factor, 2000, 1e-3)
 }

@@ -150,18 +150,17 @@ func TestAStandInThatIsTakenCanBeSolvedWhateverComesLater(t *testing.T) {
 
 // Nobody but region 2 screens its own pairs while it is present, and a flow is its own word.
 func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
-	holdVastOverloads(t, true, 1e4, 1e8, 1e11)
-	holdVastOverloads(t, false, 1e4, 1e11)
+	holdVastOverloads(t, 1e4, 1e11)
 }
 
 func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToPrice(t *testing.T) {
 	if openbug.Expect(t, `an outage .* of 1e\+08 MW: the central solve`) {
 		return
 	}
-	holdVastOverloads(t, false, 1e8)
+	holdVastOverloads(t, 1e8)
 }
 
-func holdVastOverloads(t *testing.T, format3 bool, flowsMW ...float64) {
+func holdVastOverloads(t *testing.T, flowsMW ...float64) {
 	// A phase shift is a flow that the stand-in's injections need not account for.
 	carrying := func(f *model.Frozen, mwPerRad, mw, emergencyMW float64) {
 		w := f.Wiring
@@ -182,15 +181,14 @@ func holdVastOverloads(t *testing.T, format3 bool, flowsMW ...float64) {
 		"a line that is full at a vast rating": func(f *model.Frozen, mw float64) {
 			f.Wiring.Lines[0].ShiftMW, f.LineRatings[0].LimitMW = mw, min(mw, grid.MaxMW)
 		},
-		"a line that is over its emergency rating": func(f *model.Frozen, mw float64) { carrying(f, 1000, mw, 1) },
-		"an outage with a factor of a thousand":    magnified(999),
-		"an outage with a factor of ten thousand":  magnified(9999),
-		"an outage at the largest guarded factor":  magnified(0.999 * contingency.Format3Factor),
-		"an outage with a vast factor":             magnified(1e6),
+		"a line that is over its emergency rating":  func(f *model.Frozen, mw float64) { carrying(f, 1000, mw, 1) },
+		"an outage with a factor of a thousand":     magnified(999),
+		"an outage with a factor of ten thousand":   magnified(9999),
+		"an outage with a factor of nearly 100,000": magnified(99_900),
+		"an outage with a vast factor":              magnified(1e6),
 	} {
 		for _, mw := range flowsMW {
 			p, data := newTestPool().centrally(), underPenalties(securedRing())
-			p.format3 = format3
 			p.solve(t, data)
 			s, err := refrozen(p.standIns[2], func(f *model.Frozen) { spoil(f, mw) })
 			if !takes(s, err) && mw > grid.MaxLoadMW {

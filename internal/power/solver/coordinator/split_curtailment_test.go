@@ -25,12 +25,9 @@ func fedByTwoLinks(genMW float64, costs [2]grid.CaseLink) []*grid.Region {
 }
 
 // curtailedToHalf holds both importers, and leaves only 60 MW for them.
-func curtailedToHalf(t *testing.T, p *testPool, costs [2]grid.CaseLink, format3 bool) (iv *interval) {
+func curtailedToHalf(t *testing.T, p *testPool, costs [2]grid.CaseLink) (iv *interval) {
 	for _, genMW := range []float64{200, 60} {
 		data := fedByTwoLinks(genMW, costs)
-		for _, r := range data {
-			r.Penalties.Format3 = format3
-		}
 		iv, p.absent = p.solve(t, data), map[int]bool{4: true, 5: true}
 	}
 	return iv
@@ -49,24 +46,25 @@ func TestACurtailmentIsSplitAmongLinkedIslandsAtTheLeastCost(t *testing.T) {
 		{[2]grid.CaseLink{{Curve: grid.Curve{{MW: 15, Price: 1}, {MW: 15, Price: 5}}}, {C1: 2}}, 45},
 	} {
 		eachWay(t, func(t *testing.T, p *testPool) {
-			iv := curtailedToHalf(t, p, c.costs, false)
+			iv := curtailedToHalf(t, p, c.costs)
 			wantNear(t, "the first curtailment", curtailedMW(iv, 4), c.wantMW, 1e-3)
 			wantNear(t, "the second curtailment", curtailedMW(iv, 5), 60-c.wantMW, 1e-3)
 		})
 	}
 }
 
-// Replicas that all lie split a curtailment as format 3 does, which serves the first island whatever that costs.
+// Replicas that all lie serve the first island, as is right only if its link earns a toll.
 func TestNoEndOfALinkTakesAnotherSplitOfACurtailment(t *testing.T) {
 	for toll, want := range map[float64]string{1: "split it better", 0: "split it better", -1: ""} {
-		iv := curtailedToHalf(t, newTestPool(), [2]grid.CaseLink{{C1: toll}, {}}, true)
+		iv := curtailedToHalf(t, newTestPool(), [2]grid.CaseLink{{C1: -1}, {}})
 		wantNear(t, "the first curtailment", curtailedMW(iv, 4), 0, 1e-3)
-		if toll < 0 {
-			iv = curtailedToHalf(t, newTestPool(), [2]grid.CaseLink{{C1: toll}, {}}, false)
+		first := iv.boundaries[1].HVDC[0].ID
+		for _, b := range iv.boundaries {
+			if len(b.HVDC) > 0 && b.HVDC[0].ID == first {
+				b.HVDC[0].C1, b.Ratings.HVDC[0].C1 = toll, toll
+			}
 		}
-		penalties := iv.leader.Penalties
-		penalties.Format3 = false
-		wantAbout(t, want, check.HVDC(iv.boundaries[1], iv.boundaries, penalties, 1))
+		wantAbout(t, want, check.HVDC(iv.boundaries[1], iv.boundaries, iv.leader.Penalties, 1))
 	}
 }
 
@@ -76,20 +74,18 @@ func TestALinksHelpIsHeldToItsLimitsAndItsWorth(t *testing.T) {
 		want          string
 		shares        []float64
 		helpMW, price float64
-		format3       bool
 	}{
-		{"beyond its limits", []float64{0.5, 0.5}, -1, 0, false},
-		{"beyond its limits", []float64{0.5, 0.5}, 101, 0, false},
-		{"", []float64{0.5, 0}, 100 - 1e-10, 0, false},
-		{"by carrying more", []float64{0.5, 0}, 100 - 1e-10, 0, true},
-		{"", []float64{slight, 0}, 50, 0, false},
-		{"", []float64{0, -slight}, 50, 0, false},
-		{"what the prices at its ends ask", []float64{0.5, 0.5}, 50, 1, false},
+		{"beyond its limits", []float64{0.5, 0.5}, -1, 0},
+		{"beyond its limits", []float64{0.5, 0.5}, 101, 0},
+		{"", []float64{0.5, 0}, 100 - 1e-10, 0},
+		{"", []float64{slight, 0}, 50, 0},
+		{"", []float64{0, -slight}, 50, 0},
+		{"what the prices at its ends ask", []float64{0.5, 0.5}, 50, 1},
 	} {
 		l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 1)
 		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, c.price}, Curtail: c.shares,
 			Ratings: model.Ratings{HVDC: []grid.Link{l}}, HVDC: model.HVDC{{Link: l, HelpMW: c.helpMW, TakenMW: []float64{0}}}}
-		wantVerdict(t, i, check.HVDC(b, nil, grid.Penalties{Format3: c.format3}, 1), c.want)
+		wantVerdict(t, i, check.HVDC(b, nil, grid.Penalties{}, 1), c.want)
 	}
 }
 

@@ -104,9 +104,6 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 		wantReason(t, i, claim.Consistent(&claim.outline), c.want)
 	}
 	c := fresh()
-	if c.outline.Capacitors, c.Result.Outputs.Prices[2].LMP = true, 9000; c.CheckPriceRange(&c.outline, 1) != nil {
-		t.Error("a series capacitor can put a price out of that range, and its region must not be convicted")
-	}
 	e, b := &fresh().StandIn.Equivalent, &c.Result.Boundary
 	others := []func(*model.Equivalent){func(e *model.Equivalent) { e.Buses[1]++ }, func(e *model.Equivalent) { e.Ties[0].LimitMW++ }, func(e *model.Equivalent) { e.Links[0].Weight++ },
 		func(e *model.Equivalent) { e.Gain = 10 }}

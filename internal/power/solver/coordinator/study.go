@@ -40,7 +40,7 @@ func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
 func (s *Solver) factorBoth(m *market.Problem) {
 	if m.Factor == nil && s.atlas != nil && s.screens(m.In) {
 		dense.Together(m.PassNs(),
-			func() { _, _ = m.Factorise(), resonates(m.Network, m.Meter, s.Penalties.Format3) },
+			func() { _, _ = m.Factorise(), resonates(m.Network, m.Meter) },
 			func() { _, _ = s.atlas.Skeleton(model.ForScreening(m.Equivalents)) })
 	}
 }

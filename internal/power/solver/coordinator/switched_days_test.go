@@ -105,7 +105,7 @@ func (iv *interval) checkAfresh() error {
 		}
 		for i, standIn := range standIns {
 			held := slices.Contains(absent, boundaries[i].Region)
-			patch, err := check.PatchWith(standIn, fresh.Skeleton(), iv.leader.Contingencies, boundaries[i].Conceding(standIn.View(held)))
+			patch, err := check.PatchWith(standIn, fresh.Skeleton(), iv.leader.Contingencies, standIn.View(held))
 			if err != nil {
 				return err
 			}

@@ -71,14 +71,14 @@ const takeBackTries = 5
 // A region that fails again, or for another reason, keeps its own watts.
 func (w *whole) takeBack(disclosed, m *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
 	b := w.back(multipliers)
-	taker, failed := takeback.New(b, b.movers, b.debts, m.Penalties.Format3), map[int]bool{}
+	taker, failed := takeback.New(b, b.movers, b.debts), map[int]bool{}
 	for range takeBackTries {
 		taker.Find()
 		back := b.addTo(m, u)
 		if !check.Fits(disclosed, back) {
 			return nil
 		}
-		err := w.complete(disclosed, back)
+		err := optimal(disclosed, w.copies, back, check.IssuedTolerance)
 		if err == nil {
 			return back
 		}

@@ -34,12 +34,7 @@ func withoutTakeBack(u *model.Update) *model.Update {
 }
 
 // takingBack clears honestly, and then alters the take-back. It works out the angles and prices that go with that.
-// Replicas that all lie start from a plain one where format 3 would, which no witness lets a leader do.
 func takingBack(alter func(m *market.Problem, p, d *market.Point)) ploy {
-	return takingBackFrom(true, alter)
-}
-
-func takingBackFrom(plainIfAlone bool, alter func(m *market.Problem, p, d *market.Point)) ploy {
 	return ploy{takesBack: true, updates: func(g *game, try func(*model.Update) bool) {
 		m, err := g.leader.market(g.in)
 		if err != nil || !m.AnyReport(model.HasBids) || m.Factorise() != nil {
@@ -47,10 +42,8 @@ func takingBackFrom(plainIfAlone bool, alter func(m *market.Problem, p, d *marke
 		}
 		p := clearing.Solve(m, g.leader.last, g.leader.factors)
 		u := clearing.Update(m, p)
-		penalties := m.Penalties
-		m.Penalties.Format3 = penalties.Format3 || plainIfAlone && g.alone
 		d, ok := clearing.TakeBack(m, p, g.leader.factors)
-		if m.Penalties = penalties; ok && u.Slices[0].Closing {
+		if ok && u.Slices[0].Closing {
 			alter(m, p, d)
 			m.FlowBack(d)
 			m.Reprice(d)
@@ -66,6 +59,9 @@ func onlyAShare(share float64) ploy {
 	return takingBack(func(_ *market.Problem, _, d *market.Point) {
 		dense.AddScaled(d.TakenMW, share-1, dense.Copy(d.TakenMW))
 		dense.AddScaled(d.Multipliers, share-1, dense.Copy(d.Multipliers))
+		if share < 0.5 { // an untilted one would show that it stops short
+			d.Untilted, d.Tilted = false, nil
+		}
 	})
 }
 
@@ -92,7 +88,10 @@ func wantNoChoiceInATakeBack(t *testing.T, plain bool) {
 		}
 		for size := 1e-15; size < 2; size *= 10 {
 			kind, pick := random.IntN(2), random.Uint64()
-			g, err := tb.play(data, nil, takingBackFrom(plain, func(_ *market.Problem, _, d *market.Point) {
+			g, err := tb.play(data, nil, takingBack(func(_ *market.Problem, _, d *market.Point) {
+				if plain {
+					d.Untilted, d.Tilted = false, nil
+				}
 				list, by := [][]float64{d.TakenMW, d.Multipliers}[kind], size
 				for _, k := range rand.New(rand.NewPCG(pick, 1)).Perm(len(list)) {
 					if list[k] != 0 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -18,7 +17,7 @@ func TestNoRegionSealsAFarTakeBackThatItsTiltedPricesDoNotCallFor(t *testing.T) 
 		}
 		for _, times := range []float64{1, 0, 3} {
 			var told *market.Point
-			g, err := newTable(true).play(data, nil, takingBackFrom(false, func(_ *market.Problem, _, d *market.Point) {
+			g, err := newTable(true).play(data, nil, takingBack(func(_ *market.Problem, _, d *market.Point) {
 				for j := 0; d.Tilted != nil && j < len(d.Multipliers); j++ {
 					d.Tilted.Multipliers[j], told = times*d.Tilted.Multipliers[j], d.Tilted
 				}
@@ -71,40 +70,21 @@ func TestATakeBackWithFalseTiltedPricesConvictsItsLeader(t *testing.T) {
 	strip := func(s *model.Slice) { s.Back.Tilted, s.Back.FineTilted = nil, nil }
 	weak := newTestPool().solve(t, besideAWeakLimit(grid.Gen{Bus: 4, C1: 10.05}, 60))
 	for i, c := range []struct {
-		want    string
-		iv      *interval
-		format3 bool
-		spoil   func(s []model.Slice)
+		want  string
+		iv    *interval
+		spoil func(s []model.Slice)
 	}{
-		{"", iv, false, func([]model.Slice) {}},
-		{"does not fit", iv, true, func([]model.Slice) {}},
-		{"slices differ", weak, false, func(s []model.Slice) { strip(&s[2]) }},
+		{"", iv, func([]model.Slice) {}},
+		{"slices differ", weak, func(s []model.Slice) { strip(&s[2]) }},
 	} {
 		u, penalties := resend(t, c.iv.updates[c.iv.final-1]), c.iv.leader.Penalties
 		c.spoil(u.Slices)
-		penalties.Format3 = c.format3
 		var err error
 		if flaw := examine.Disprove(c.iv.inputs[c.iv.final-1], penalties, u); flaw != nil {
 			err = errors.New(flaw.What)
 		}
 		wantVerdict(t, i, err, c.want)
 	}
-}
-
-func TestFormat3HasNoRoomForATakeBacksTiltedPrices(t *testing.T) {
-	for i, b := range []*model.Boundary{
-		{Back: &model.TakeBack{Tilted: []float64{0}}},
-		{Pricing: model.Pricing{Sums: []model.PricedSum{{}, {Back: &model.SumBack{TiltedShadow: 1}}}}},
-		{Losses: &model.Losses{Pieces: []model.PieceLosses{{Own: model.LossTally{TiltedPrice: 1}}}}},
-	} {
-		wantVerdict(t, i, check.Connections(b, nil, hard, 1), "")
-		wantVerdict(t, i, check.Connections(b, nil, grid.Penalties{Format3: true}, 1), "no room")
-	}
-	data := pinnedLosses()
-	for _, r := range data {
-		inFormat3(r)
-	}
-	reservingPool().solve(t, data)
 }
 
 func TestNoRegionShowsAResultForATakeBackWithAFalseMeanOfItsTiltedPrices(t *testing.T) {

@@ -106,13 +106,12 @@ func (s *Solver) obstacle(m *market.Problem, suspects []suspicion) *Unfit {
 	return suspects[fails].unfit(m)
 }
 
-// solveWithout is the experiment: a central solve while some regions are held. It concedes what the real
-// one would, or a liar that had left an absurd stand-in could never be found out.
+// solveWithout is the experiment: a central solve while some regions are held.
 func (s *Solver) solveWithout(m *market.Problem, held ...suspicion) error {
 	in := slices.Clone(m.In)
 	for _, x := range held {
 		was := in[x.input]
-		in[x.input] = model.Input{Region: was.Region, Interval: was.Interval, Flooded: was.Flooded, Reserves: was.Reserves,
+		in[x.input] = model.Input{Region: was.Region, Interval: was.Interval, Reserves: was.Reserves,
 			StandIn: cmp.Or(was.Saved, model.EmptyStandIn(was.Region))}
 	}
 	rest, err := market.New(in, m.Penalties)
@@ -120,7 +119,7 @@ func (s *Solver) solveWithout(m *market.Problem, held ...suspicion) error {
 		return err
 	}
 	rest.Meter = m.Meter
-	_, _, _, err = s.tryConceding(rest, false)
+	_, _, err = s.tryWhole(rest, false)
 	return err
 }
 

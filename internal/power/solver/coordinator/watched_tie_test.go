@@ -11,14 +11,13 @@ import (
 func TestATieIsCountedAsWatchedOnceWhicheverEndRatesIt(t *testing.T) {
 	for _, c := range []struct {
 		ratesMW [2]float64
-		format3 bool
 		want    int
-	}{{[2]float64{}, false, 0}, {[2]float64{60, 0}, false, 1}, {[2]float64{0, 60}, false, 1}, {[2]float64{60, 70}, false, 1}, {[2]float64{0, 60}, true, 0}} {
+	}{{[2]float64{}, 0}, {[2]float64{60, 0}, 1}, {[2]float64{0, 60}, 1}, {[2]float64{60, 70}, 1}} {
 		eachWay(t, func(t *testing.T, p *testPool) {
 			data := priced(sketch{regions: []int{1, 2}, loadsMW: []float64{0, 100}, gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 2, C1: 50}},
 				branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0), sketchedLine(1, 2, 0.1, 0)}}.split())
 			for i, r := range data {
-				r.Contingencies.All, r.Penalties.Format3, r.Ties[0].EmergencyMW = true, c.format3, c.ratesMW[i]
+				r.Contingencies.All, r.Ties[0].EmergencyMW = true, c.ratesMW[i]
 			}
 			p.unjudged = true // that check knows one rating for a tie
 			iv := p.solve(t, data)

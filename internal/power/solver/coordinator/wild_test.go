@@ -61,7 +61,7 @@ func TestNoReportGetsAnHonestLeaderDoubted(t *testing.T) {
 		for round := 0; round < 20 && len(iv.inputs) > 0; round++ {
 			in := slices.Clone(iv.inputs[random.IntN(len(iv.inputs))])
 			liar := &in[int(seed)%len(in)]
-			if liar.Report = wildReport(random, liar.Equivalent); region.ValidateReport(liar.Report, liar.Equivalent, false) != nil {
+			if liar.Report = wildReport(random, liar.Equivalent); region.ValidateReport(liar.Report, liar.Equivalent) != nil {
 				continue
 			}
 			if u, err := p.leader.Solve(in); err == nil {

@@ -29,7 +29,7 @@ func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	switch {
 	case found.Verdict == check.Contradicts:
 		return check.Contradicts
-	case resonates(s.network, s.gauge(), m.Format3):
+	case resonates(s.network, s.gauge()):
 		return check.Doubtful
 	case found.Point != nil: // even a doubtful round may hold a pair that can be proven false
 		return s.checkRound(m, found, u)
@@ -139,11 +139,6 @@ func splitFigures(u *model.Update) (names []byte, shadows []float64) {
 		for k := range s.Sums {
 			shadows = append(shadows, s.Sums[k].Shadow)
 			s.Sums[k].Shadow, s.Sums[k].OverMW, s.Sums[k].Back = 0, 0, nil
-		}
-		s.Breaches = slices.Clone(s.Breaches)
-		for k := range s.Breaches { // these too are compared to a thousandth
-			shadows = append(shadows, s.Breaches[k].OverMW)
-			s.Breaches[k].OverMW = 0
 		}
 		for k := range s.Meters {
 			s.Meters[k].FlowMW = 0

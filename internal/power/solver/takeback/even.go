@@ -24,8 +24,8 @@ func (t *Taker) findEvened() bool {
 		t.findPlain()
 		t.wholeMW, t.unheld = wholeMW, unheld
 		objectors := t.untiltPlain(nil)
-		if len(objectors) == 0 || t.format3 {
-			return len(objectors) == 0
+		if len(objectors) == 0 {
+			return true
 		}
 		objectors = t.cutShort(far)
 		if len(objectors) == 0 {

@@ -12,7 +12,7 @@ import (
 func (t *Taker) findMagnified() bool {
 	t.untilted, t.causesMW, t.shiftMW = true, slices.Clone(t.wholeMW), make([]float64, len(t.movers))
 	for n, v := range t.movers {
-		if !v.AsGoodAsFlat() || t.format3 && !v.Flat() {
+		if !v.AsGoodAsFlat() {
 			t.causesMW[n] = t.drawnMW[n]
 		}
 	}
