@@ -54,11 +54,12 @@ func zeroed[T any](list []T, n int) []T {
 	return list[:n]
 }
 
-// fill sets, at some buses, the share that l carries of 1 MW put in there. x may be nil if l has its own shares.
+// fill sets, at some buses, the share that l carries of 1 MW put in there.
 func (x *columns) fill(shares []float64, l *branch, buses []int) {
-	if l.shares != nil {
+	if l.stiffTerms {
+		all := l.shares()
 		for _, bus := range buses {
-			shares[bus] = l.shares[bus]
+			shares[bus] = all[bus]
 		}
 		return
 	}

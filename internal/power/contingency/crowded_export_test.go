@@ -9,9 +9,9 @@ func (s *Skeleton) Crowd() { s.crowded = true }
 func (p *Patch) Reaches() (kept, solved []float32) {
 	for i := range p.branches {
 		if b := &p.branches[i]; !b.unmoved() {
-			shares := b.shares
-			if shares == nil {
-				shares = p.skeleton.along(&branch{terms: b.terms, mwPerRad: 1})
+			shares := p.skeleton.along(&branch{terms: b.terms, mwPerRad: 1})
+			if b.stiffTerms {
+				shares = b.shares()
 			}
 			kept, solved = append(kept, p.reach[i]...), append(solved, p.skeleton.reachOf(shares)...)
 		}

@@ -218,8 +218,8 @@ func (x *exposure) sweep(e *effect) {
 	for i := range e.opened {
 		k := &e.opened[i].branch
 		held := make([]float64, len(in.equivalent.Buses))
-		if k.shares != nil {
-			dense.AddScaled(held, 1/k.mwPerRad, k.shares[s.start[x.regionIndex]:][:len(held)])
+		if k.stiffTerms {
+			dense.AddScaled(held, 1/k.mwPerRad, k.shares()[s.start[x.regionIndex]:][:len(held)])
 		} else if len(k.terms) > 0 {
 			dense.AddScaled(held, 1/k.mwPerRad, s.sharesAt(k, x.regionIndex)[:len(held)])
 		}
@@ -235,7 +235,7 @@ func (x *exposure) sweep(e *effect) {
 			shares[i] = edge.Weight * angles[i].Between(edge.From, edge.To)
 		}
 		factors = e.factorsFrom(shares, factors[:0])
-		if i := x.targets[l].index; i >= 0 && x.branches[i].shares != nil { // the angles at the boundary have too few digits for it
+		if i := x.targets[l].index; i >= 0 && x.branches[i].stiffTerms { // the angles at the boundary have too few digits for it
 			factors = slices.Repeat([]float64{math.NaN()}, len(factors))
 		}
 		if in.stub[l] || within(smallFactor/2, factors...) {

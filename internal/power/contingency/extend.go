@@ -88,9 +88,6 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 		j, there := d.regionIndex, s.trails[d.regionIndex]()
 		doubted := slices.DeleteFunc(d.lines, func(at int) bool {
 			line := &p.branches[lines[at]]
-			if line.shares != nil {
-				return false
-			}
 			if trails[at] == nil {
 				trails[at], sizes[at] = here.Sign(s.trail(line, free[:0:width])), free[width:][:here.Length]
 				free = free[2*width:]
@@ -110,17 +107,12 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 			}
 		}
 		for _, at := range doubted {
-			switch line := &p.branches[lines[at]]; {
-			case line.shares != nil:
-				for k, bus := range s.ports[j] {
-					shares[k] = line.shares[bus]
-				}
-			case byBlock:
+			if line := &p.branches[lines[at]]; byBlock && !line.stiffTerms {
 				clear(shares)
 				for _, t := range line.terms {
 					dense.AddScaled(shares, t.MWPerRad, block[s.port(p.regionIndex, t.Bus)*ports:][:ports])
 				}
-			default:
+			} else {
 				sparse.Products(shares, trails[at], there.Of, d.shared)
 			}
 			if reach := reachAmong(shares); !c.quiet(&p.watches[lines[at]], float64(reach), j) {

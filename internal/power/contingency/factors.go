@@ -178,7 +178,7 @@ func (v *Survey) newLane(k int) lane {
 	return o
 }
 
-func (k *branch) needsFineParts() bool { return k.shares != nil || sparse.Stiff(k.mwPerRad) }
+func (k *branch) needsFineParts() bool { return k.stiffTerms || sparse.Stiff(k.mwPerRad) }
 
 // bound sets a group's bounds, and its lanes' largest factors. It returns the least and the greatest angle anywhere, for
 // 1 MW sent along each outage that takes no fine parts. Those are at its own ends, or at those of a negative edge.
@@ -300,12 +300,20 @@ func (v *Survey) fineBlocks(g *group, lines []int) []*dense.Lanes {
 
 // fineFactors returns those of some lines for one outage. It adds up each as a round would: its coupling, and what comes through the skeleton.
 func (v *Survey) fineFactors(k int, lost *branch, lines []int) []float64 {
-	s, factors, shares := v.skeleton, v.inside.coupled(k, lines), lost.shares
+	s, factors := v.skeleton, v.inside.coupled(k, lines)
+	var shares []float64
+	if lost.stiffTerms {
+		shares = lost.shares()
+	}
 	for at, l := range lines {
 		switch line := v.lines[l]; {
 		case len(line.terms) == 0 || len(lost.terms) == 0:
-		case line.shares != nil || lost.opening != nil:
+		case lost.opening != nil:
 			factors[at] += s.through(line, lost)
+		case line.stiffTerms:
+			for _, t := range lost.terms {
+				factors[at] += float64(t.MWPerRad*v.stiffShares[l][t.Bus-s.start[v.regionIndex]]) / lost.mwPerRad
+			}
 		default:
 			if shares == nil {
 				shares = make([]float64, s.start[v.regionIndex+1])

@@ -389,10 +389,10 @@ func (t *trip) carriedBy(l *branch) []float64 {
 		case len(l.terms) == 0 || len(k.terms) == 0:
 		case t.angles != nil:
 			shares[i] = FlowAt(l.terms, t.angles[i]) / k.mwPerRad
-		case k.shares != nil: // by reciprocity, which keeps the digits of a share that is next to nothing
-			shares[i] = FlowAt(l.terms, sparse.Plain(k.shares)) / k.mwPerRad
-		case l.shares != nil:
-			shares[i] = FlowAt(k.terms, sparse.Plain(l.shares)) / k.mwPerRad
+		case k.stiffTerms: // by reciprocity, which keeps the digits of a share that is next to nothing
+			shares[i] = FlowAt(l.terms, sparse.Plain(k.shares())) / k.mwPerRad
+		case l.stiffTerms:
+			shares[i] = FlowAt(k.terms, sparse.Plain(l.shares())) / k.mwPerRad
 		default:
 			if trail == nil {
 				trail = s.signedTrail(l, nil)
@@ -452,7 +452,7 @@ func (t *trip) factorsOnTie(tie *branch, angles [][]float64) []float64 {
 	if t.wide != nil {
 		return t.wide.factorsFrom(t.widelyCarriedBy(tie))
 	}
-	if tie.shares != nil {
+	if tie.stiffTerms {
 		return t.factorsFrom(t.carriedBy(tie), nil)
 	}
 	shares := make([]float64, len(angles))

@@ -170,8 +170,8 @@ func (s *Skeleton) sentOnce(k *branch) inflow {
 
 // drivenMW is a branch's flow by way of the skeleton.
 func (x inflow) drivenMW(l *branch) float64 {
-	if l.shares != nil {
-		return dense.Dot(l.shares, x.mw)
+	if l.stiffTerms {
+		return dense.Dot(l.shares(), x.mw)
 	}
 	return FlowAt(l.terms, sparse.Plain(x.angles))
 }
@@ -259,7 +259,7 @@ func (x *exposure) flowsOf(own Capacities, boundary []float64, drivenMW func(*br
 		switch {
 		case x.isTie(at):
 			mw[at] = drivenMW(&x.branches[t.index])
-		case t.index >= 0 && x.branches[t.index].shares != nil: // the angles at the boundary have too few digits for it
+		case t.index >= 0 && x.branches[t.index].stiffTerms: // the angles at the boundary have too few digits for it
 			if local.Coarse == nil {
 				local, _ = x.inside.inject(own, nil)
 			}

@@ -17,14 +17,15 @@ import (
 type Survey struct {
 	*Patch
 
-	inside    *Inside
-	lines     []*branch // those that the boundary cannot move are not measured here, but in their lanes
-	bridge    []bool    // by line, and then by tie that the region owns
-	radials   []bool    // by line: it is a bridge by its figures, so no outage moves it
-	fineLines bool      // the flow of some line takes fine parts
-	groups    []*group
-	outages   span          // those that this survey speaks of
-	room      *atomic.Int64 // for how many more blocks
+	inside      *Inside
+	lines       []*branch   // those that the boundary cannot move are not measured here, but in their lanes
+	bridge      []bool      // by line, and then by tie that the region owns
+	radials     []bool      // by line: it is a bridge by its figures, so no outage moves it
+	fineLines   bool        // the flow of some line takes fine parts
+	stiffShares [][]float64 // by line, if it has stiff terms: what it carries of 1 MW put in at each of the region's ports
+	groups      []*group
+	outages     span          // those that this survey speaks of
+	room        *atomic.Int64 // for how many more blocks
 
 	// angles has those that 1 MW at each of the region's boundary buses makes at each of the same, and then at
 	// each end of a negative edge of the skeleton. Any other bus's angle is between its neighbours'.
@@ -86,6 +87,12 @@ func (in *Inside) survey(p *Patch) *Survey {
 		}
 		v.radials = append(v.radials, len(v.lines[l].terms) > 0 && v.lines[l].radial())
 		v.fineLines = v.fineLines || v.lines[l].needsFineParts()
+	}
+	v.stiffShares = make([][]float64, len(in.lines))
+	for l, line := range v.lines {
+		if line.stiffTerms {
+			v.stiffShares[l] = p.skeleton.sharesAt(line, p.regionIndex)
+		}
 	}
 	v.groups = in.newGroups()
 	v.capacitors = in.meetsCapacitors(p.skeleton)
@@ -191,8 +198,11 @@ func (v *Survey) count(n *Count, bridge, screened bool, factor float64, swingOf 
 // swing is the most that one of the region's branches carries of 1 MW sent between two buses, of the skeleton or of the region, and
 // at least 1. own has its index, if it is among the lines. Its loss magnifies the rounding of an output by that times its factor.
 func (v *Survey) swing(k *branch, own []int) float64 {
-	s, shares := v.skeleton, k.shares
-	if shares == nil && k.tie {
+	s := v.skeleton
+	var shares []float64
+	if k.stiffTerms {
+		shares = k.shares()
+	} else if k.tie {
 		scratch, giveBack := s.borrow()
 		defer giveBack()
 		shares = scratch
@@ -200,12 +210,12 @@ func (v *Survey) swing(k *branch, own []int) float64 {
 		for _, t := range k.terms {
 			dense.AddScaled(shares, t.MWPerRad, v.x.of[t.Bus])
 		}
-	} else if shares == nil {
+	} else {
 		shares = make([]float64, len(v.angles))
 		v.fillShares(shares, k)
 	}
 	boundary := shares
-	if k.shares != nil || k.tie {
+	if k.stiffTerms || k.tie {
 		boundary = shares[s.start[v.regionIndex]:]
 	}
 	// A branch's shares are the prices that a shadow price of -1 on it would make.

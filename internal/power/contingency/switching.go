@@ -146,7 +146,7 @@ func (c *Screener) inherit(before *Screener) {
 		p, old := c.patches[run.regionIndex], before.patches[run.regionIndex]
 		for i := run.from; i < min(run.to, len(old.watches)); i++ {
 			line, now, was := &p.branches[i], &p.watches[i], &old.watches[i]
-			if now.tails == nil || was.tails == nil || line.shares != nil || !slices.Equal(line.terms, old.branches[i].terms) {
+			if now.tails == nil || was.tails == nil || line.stiffTerms || !slices.Equal(line.terms, old.branches[i].terms) {
 				continue
 			}
 			drift := w.driftOf(line.terms, moved) * (1 + 1e-3)

@@ -29,6 +29,7 @@ type Factor struct {
 	fronts   []front   // ascending
 	to       []int32   // each removed node's neighbours, one after another
 	share    []float64 // the part of its injection that each of them takes
+	linked   links
 }
 
 type removal struct {

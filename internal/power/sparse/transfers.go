@@ -50,13 +50,11 @@ func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) 
 		}
 		return 0
 	}
-	part, nearest := p.restrict(w), make([]int32, len(w.reached))
+	part := p.restrict(w)
 	for i, node := range part.to {
 		part.to[i] = place(int(node))
 	}
-	for k := range nearest {
-		nearest[k] = int32(nearestOf(part.star(k)))
-	}
+	nearest := part.links().nearest
 	dense.InRuns((len(transfers)+lanes-1)/lanes, entryNs*(part.Size()+len(nodes)), func(from, to int) {
 		held := eights.Get().(*[]dense.WideEight)
 		defer eights.Put(held)

@@ -171,17 +171,6 @@ func (v Vector) Drain(edges []Edge, potential Vector) {
 	}
 }
 
-// nearestOf returns the neighbour with the largest share.
-func nearestOf(to []int32, share []float64) int {
-	top := 0
-	for i := range share {
-		if math.Abs(share[i]) > math.Abs(share[top]) {
-			top = i
-		}
-	}
-	return int(to[top])
-}
-
 // Reduce is [Factor.Reduce], for vectors. Across a stiff edge a share rounds to
 // 1, so the largest share is never used: that neighbour takes whatever the
 // others leave. Nothing is then lost, and a rounded share only misplaces a
@@ -191,24 +180,27 @@ func (v Vector) Reduce(f *Factor) {
 		f.Reduce(v.Coarse)
 		return
 	}
-	coarse, fine := v.Coarse, v.Fine[:len(v.Coarse)]
-	for k, r := range f.removals {
-		injection := v.At(int(r.node))
-		if injection.Coarse == 0 {
-			continue
+	for k, nearest := range f.links().nearest {
+		if v.Coarse[f.removals[k].node] != 0 {
+			v.passOn(f, k, nearest)
 		}
-		to, share := f.star(k)
-		nearest := nearestOf(to, share)
-		left := v.At(nearest).Plus(injection)
-		for i, node := range to {
-			if int(node) != nearest {
-				amount := float64(share[i] * injection.Coarse)
-				sum := Wide{coarse[node], fine[node]}.Plus(Wide{Coarse: amount})
-				left, coarse[node], fine[node] = left.Plus(Wide{Coarse: -amount}), sum.Coarse, sum.Fine
-			}
-		}
-		v.Set(nearest, left)
 	}
+}
+
+// passOn shares the injection at the k-th removed node among its neighbours.
+func (v Vector) passOn(f *Factor, k int, nearest int32) {
+	coarse, fine := v.Coarse, v.Fine[:len(v.Coarse)]
+	to, share := f.star(k)
+	injection := v.At(int(f.removals[k].node))
+	left := v.At(int(nearest)).Plus(injection)
+	for i, node := range to {
+		if node != nearest {
+			amount := float64(share[i] * injection.Coarse)
+			sum := Wide{coarse[node], fine[node]}.Plus(Wide{Coarse: amount})
+			left, coarse[node], fine[node] = left.Plus(Wide{Coarse: -amount}), sum.Coarse, sum.Fine
+		}
+	}
+	v.Set(int(nearest), left)
 }
 
 // Extend is [Factor.Extend], for vectors. It finds each potential as a step from
@@ -219,15 +211,16 @@ func (v Vector) Extend(f *Factor) {
 		f.Extend(v.Coarse)
 		return
 	}
+	coarse, fine, nearest := v.Coarse, v.Fine[:len(v.Coarse)], f.links().nearest
 	for k := len(f.removals) - 1; k >= 0; k-- {
-		r := f.removals[k]
+		r, near := f.removals[k], Wide{coarse[nearest[k]], fine[nearest[k]]}
 		to, share := f.star(k)
-		nearest := nearestOf(to, share)
-		step := float64(v.Coarse[r.node] * r.inverse)
+		step := float64(coarse[r.node] * r.inverse)
 		for i, node := range to {
-			step += float64(share[i] * v.Between(int(node), nearest))
+			step += float64(share[i] * ((coarse[node] - near.Coarse) + (fine[node] - near.Fine)))
 		}
-		v.Set(int(r.node), v.At(nearest).Plus(Wide{Coarse: step}))
+		sum := near.Plus(Wide{Coarse: step})
+		coarse[r.node], fine[r.node] = sum.Coarse, sum.Fine
 	}
 }
 

@@ -1,0 +1,79 @@
+package sparse
+
+import (
+	"math"
+	"slices"
+	"sync"
+)
+
+// A closed breaker's flow is 1e18 times a difference of angles, so its pull on the network is 1e18 at one end and -1e18 at the other.
+// Those amounts matter only until the nodes that breakers join have been merged into one. What is left of them is as small as an
+// ordinary line's pull. So only the removals that merge such nodes need fine parts, and the rest of the solve is plain.
+
+// heavyWeight is the most that the strongest edge of a plain removal weighs.
+const heavyWeight = 1e5
+
+// links says how each removed node hangs on the rest of the network.
+type links struct {
+	once    sync.Once
+	nearest []int32 // by removal: the neighbour with the largest share
+	heavy   []int   // the removals whose edge to that neighbour weighs over heavyWeight, ascending
+}
+
+// links are found on first need, since plain solves have no use for them.
+func (f *Factor) links() *links {
+	f.linked.once.Do(func() { f.linked.find(f) })
+	return &f.linked
+}
+
+func (l *links) find(f *Factor) {
+	l.nearest = make([]int32, len(f.removals))
+	for k, r := range f.removals {
+		to, share := f.star(k)
+		top := 0
+		for i := range share {
+			if math.Abs(share[i]) > math.Abs(share[top]) {
+				top = i
+			}
+		}
+		l.nearest[k] = to[top]
+		if math.Abs(share[top]/r.inverse) > heavyWeight {
+			l.heavy = append(l.heavy, k)
+		}
+	}
+}
+
+// ReduceHeavy is [Vector.Reduce] for huge injections that cancel across heavy edges. It takes about as long as
+// [Factor.Reduce], and leaves the result in the coarse parts alone.
+func (v Vector) ReduceHeavy(f *Factor) {
+	type passed struct {
+		node   int32
+		amount float64
+	}
+	var all []passed
+	l := f.links()
+	for _, k := range l.heavy {
+		node := f.removals[k].node
+		if amount := v.Coarse[node]; amount != 0 {
+			v.passOn(f, k, l.nearest[k])
+			v.Set(int(node), Wide{})
+			all = append(all, passed{node, amount})
+		}
+	}
+	f.Reduce(v.Coarse)
+	for _, p := range all {
+		v.Coarse[p.node] += p.amount
+	}
+}
+
+// Gather returns the trail of some injections at the nodes of these trails, given what a Reduce has made of those.
+// It uses the memory of scratch.
+func (a *Trails) Gather(t *Tree, scratch, reduced []float64) []float64 {
+	trail := slices.Grow(scratch[:0], a.stride)[:a.Length]
+	for _, r := range a.runs {
+		for s := r.start; s < r.end; s++ {
+			trail[r.place+s-r.start] = reduced[t.node[s]] * t.scale[s]
+		}
+	}
+	return trail
+}
