@@ -66,6 +66,28 @@ func (v Vector) ReduceHeavy(f *Factor) {
 	}
 }
 
+// SolveHeavy is [Vector.Solve] with fine parts only across heavy edges. Its potentials have just a float64's digits, but
+// so has the flow on every edge. That is all that a step of iterative refinement needs.
+func (v Vector) SolveHeavy(f *Factor, held Vector) {
+	v.ReduceHeavy(f)
+	l := f.links()
+	arrived := make([]float64, len(l.heavy))
+	for i, k := range l.heavy {
+		arrived[i] = v.Coarse[f.removals[k].node]
+	}
+	clear(v.Fine)
+	for i, node := range f.Kept {
+		v.Coarse[node] = 0
+		if len(held.Coarse) > 0 {
+			v.Set(node, held.At(i))
+		}
+	}
+	f.Extend(v.Coarse)
+	for i, k := range slices.Backward(l.heavy) {
+		v.stepFrom(f, k, l.nearest[k], arrived[i])
+	}
+}
+
 // Gather returns the trail of some injections at the nodes of these trails, given what a Reduce has made of those.
 // It uses the memory of scratch.
 func (a *Trails) Gather(t *Tree, scratch, reduced []float64) []float64 {

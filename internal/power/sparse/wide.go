@@ -1,6 +1,9 @@
 package sparse
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // StiffWeight is the size above which an edge is stiff. The flow on an edge is
 // its weight times a difference of potentials, and a float64 potential has 16
@@ -211,17 +214,22 @@ func (v Vector) Extend(f *Factor) {
 		f.Extend(v.Coarse)
 		return
 	}
-	coarse, fine, nearest := v.Coarse, v.Fine[:len(v.Coarse)], f.links().nearest
-	for k := len(f.removals) - 1; k >= 0; k-- {
-		r, near := f.removals[k], Wide{coarse[nearest[k]], fine[nearest[k]]}
-		to, share := f.star(k)
-		step := float64(coarse[r.node] * r.inverse)
-		for i, node := range to {
-			step += float64(share[i] * ((coarse[node] - near.Coarse) + (fine[node] - near.Fine)))
-		}
-		sum := near.Plus(Wide{Coarse: step})
-		coarse[r.node], fine[r.node] = sum.Coarse, sum.Fine
+	for k, nearest := range slices.Backward(f.links().nearest) {
+		v.stepFrom(f, k, nearest, v.Coarse[f.removals[k].node])
 	}
+}
+
+// stepFrom sets the potential of the k-th removed node, given what arrived there.
+func (v Vector) stepFrom(f *Factor, k int, nearest int32, arrived float64) {
+	coarse, fine := v.Coarse, v.Fine[:len(v.Coarse)]
+	r, near := f.removals[k], Wide{coarse[nearest], fine[nearest]}
+	to, share := f.star(k)
+	step := float64(arrived * r.inverse)
+	for i, node := range to {
+		step += float64(share[i] * ((coarse[node] - near.Coarse) + (fine[node] - near.Fine)))
+	}
+	sum := near.Plus(Wide{Coarse: step})
+	coarse[r.node], fine[r.node] = sum.Coarse, sum.Fine
 }
 
 // Solve turns the injections in v into potentials, with the kept nodes held at

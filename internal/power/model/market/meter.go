@@ -17,7 +17,7 @@ const (
 	ReportNumberNs   = 8      // to read one number of a report, and check an update against it
 	FoundPairNs      = 20_000 // in a central solve's screening
 	CopiedBusNs      = 10_000
-	// Numbers with fine parts (model/stiff.go) make an auction and a sparse solve so many times slower.
+	// Fine parts at every bus (model/stiff.go) make an auction and a sparse solve so many times slower.
 	WideAuction, WideSolve = 3, 10
 )
 

@@ -1,6 +1,8 @@
 package clearing
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -20,13 +22,18 @@ type placing model.Placing
 func placingsOf(m *market.Problem) []*placing {
 	placings := make([]*placing, len(m.In))
 	for i := range m.In {
-		if bids := m.In[i].Bids(); bids != nil && bids.Placing != nil && !m.Stiff {
+		if bids := m.In[i].Bids(); bids != nil && bids.Placing != nil && !m.Wide && !monitorsBreaker(bids.Placing) {
 			if p := bids.Placing; len(p.Buses)*len(m.In[i].Report.BaseMW) > meshNodeWork*p.Mesh.Nodes {
 				placings[i] = (*placing)(p)
 			}
 		}
 	}
 	return placings
+}
+
+// monitorsBreaker reports whether a plain solve in the mesh would make noise of some monitored line's flow.
+func monitorsBreaker(p *model.Placing) bool {
+	return slices.ContainsFunc(p.Lines, func(line int) bool { return sparse.Stiff(p.Mesh.Edges[line].Weight) })
 }
 
 // placed is how many of the region's bids have a bus. p may be nil.

@@ -38,8 +38,7 @@ func NewShiftFactors() *ShiftFactors { return &ShiftFactors{rows: map[market.Row
 
 func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 	values := make([][]float64, len(rows))
-	var missing []int
-	var fresh []*shiftFactor
+	var plain, stiff []unsolved
 	for k, j := range rows {
 		if sum := m.Rows[j].Sum; sum != nil && len(sum.Rows)+len(sum.Driven) == 0 {
 			if s.zeros == nil {
@@ -49,31 +48,49 @@ func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 			continue
 		}
 		f := s.rows[m.Rows[j].Key]
-		if terms := m.TermsOf(j); f == nil || f.wide != m.Stiff || j < len(m.Roots) || !slices.Equal(f.terms, terms) {
-			f = &shiftFactor{terms: terms, values: make([]float64, len(m.Island)), wide: m.Stiff}
+		if terms := m.TermsOf(j); f == nil || f.wide != m.Wide || j < len(m.Roots) || !slices.Equal(f.terms, terms) {
+			f = &shiftFactor{terms: terms, values: make([]float64, len(m.Island)), wide: m.Wide}
 			s.rows[m.Rows[j].Key] = f
-			missing, fresh = append(missing, j), append(fresh, f)
+			if m.Wide || m.Stiff && pullsStiffly(m, j) {
+				stiff = append(stiff, unsolved{j, f.values})
+			} else {
+				plain = append(plain, unsolved{j, f.values})
+			}
 		}
 		f.used = s.solves
 		values[k] = f.values
 	}
-	meterSolves(m, len(missing))
-	batch := len(dense.Eight{})
-	if m.Stiff {
-		batch = 1
-	}
-	dense.InRuns((len(missing)+batch-1)/batch, 4*m.Factor.Size()+20*len(m.Island), func(from, to int) {
+	meterSolves(m, len(plain)+len(stiff))
+	const lanes = len(dense.Eight{})
+	solveNs := 4*m.Factor.Size() + 20*len(m.Island)
+	dense.InRuns(len(stiff), solveNs, func(from, to int) {
+		for _, row := range stiff[from:to] {
+			solveStiff(m, row)
+		}
+	})
+	dense.InRuns((len(plain)+lanes-1)/lanes, solveNs, func(from, to int) {
 		x := eightsByBus(m)
 		defer eightsPool.Put(x)
-		for k := from * batch; k < min(to*batch, len(missing)); k += batch {
-			if end := min(k+batch, len(missing)); m.Stiff {
-				solveWide(m, missing[k], fresh[k].values)
-			} else {
-				solveEight(m, missing[k:end], fresh[k:end], *x)
-			}
+		for some := range slices.Chunk(plain[from*lanes:min(to*lanes, len(plain))], lanes) {
+			solveEight(m, some, *x)
 		}
 	})
 	return values
+}
+
+// An unsolved row has zeros for its values.
+type unsolved struct {
+	index  int
+	values []float64
+}
+
+// pullsStiffly reports whether a breaker's flow is part of row j. Its pull must then cancel with fine parts.
+func pullsStiffly(m *market.Problem, j int) bool {
+	r := &m.Rows[j]
+	if r.Sum == nil {
+		return slices.ContainsFunc(r.Terms, func(t model.Term) bool { return sparse.Stiff(t.MWPerRad) })
+	}
+	return model.AnyStiff(r.Sum.Driven) || slices.ContainsFunc(r.Sum.Rows, func(part int) bool { return pullsStiffly(m, part) })
 }
 
 // pullOf writes the pull of row j into x.
@@ -92,13 +109,13 @@ func pullOf(m *market.Problem, j int, x sparse.Vector) {
 	}
 }
 
-func solveWide(m *market.Problem, j int, values []float64) {
-	x, atRoots := sparse.NewVector(values, true), make([]float64, len(m.Roots))
-	if j < len(m.Roots) {
-		atRoots[j] = 1
+func solveStiff(m *market.Problem, row unsolved) {
+	x, atRoots := sparse.NewVector(row.values, true), make([]float64, len(m.Roots))
+	if row.index < len(m.Roots) {
+		atRoots[row.index] = 1
 	}
-	pullOf(m, j, x)
-	x.Solve(m.Factor, sparse.Plain(atRoots))
+	pullOf(m, row.index, x)
+	m.Correction(x, sparse.Plain(atRoots))
 }
 
 var eightsPool = sync.Pool{New: func() any { return new([]dense.Eight) }}
@@ -111,22 +128,22 @@ func eightsByBus(m *market.Problem) *[]dense.Eight {
 }
 
 // solveEight finds the values of up to eight rows. x is scratch.
-func solveEight(m *market.Problem, rows []int, factors []*shiftFactor, x []dense.Eight) {
+func solveEight(m *market.Problem, rows []unsolved, x []dense.Eight) {
 	clear(x)
-	for k, j := range rows {
-		pullOf(m, j, sparse.Plain(factors[k].values))
-		for bus, pull := range factors[k].values {
+	for k, row := range rows {
+		pullOf(m, row.index, sparse.Plain(row.values))
+		for bus, pull := range row.values {
 			if pull != 0 {
 				x[bus][k] = pull
 			}
 		}
 	}
 	m.Factor.SolveEight(x)
-	for k, j := range rows {
-		for bus := range factors[k].values {
-			factors[k].values[bus] = x[bus][k]
-			if m.Island[bus] == j { // the row is that island's balance
-				factors[k].values[bus] = 1
+	for k, row := range rows {
+		for bus := range row.values {
+			row.values[bus] = x[bus][k]
+			if m.Island[bus] == row.index { // the row is that island's balance
+				row.values[bus] = 1
 			}
 		}
 	}
@@ -157,7 +174,7 @@ func (s *ShiftFactors) Trim(buses int) {
 // meterSolves counts some solves with the network's factor.
 func meterSolves(m *market.Problem, count int) {
 	eachNs := float64(market.SparseEntryNs)
-	if m.Stiff {
+	if m.Wide {
 		eachNs *= market.WideSolve
 	}
 	m.Meter.Add(int64(count)*int64(m.Factor.Size()+len(m.Island)), eachNs)

@@ -20,7 +20,7 @@ func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFact
 // metered runs one try at clearing, with budgets that end it when the meter's limit is reached.
 func metered(m *market.Problem, isAuction bool, try func() *market.Point) *market.Point {
 	eachNs := market.MultiplicationNs
-	if m.Stiff && isAuction {
+	if m.Wide && isAuction {
 		eachNs *= market.WideAuction
 	}
 	left, before := int64(min(float64(m.Meter.Limit-m.Meter.Spent)/eachNs, max(MaxCentralWork, float64(m.AuctionBudget)))), m.Work
