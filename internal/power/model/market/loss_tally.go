@@ -85,6 +85,9 @@ func (m *Problem) ReadLosses(u *model.Update, p, back *Point) {
 		if back != nil {
 			m.LossBids(back.TakenMW)[n], back.Multipliers[x.Row] = told.BackMW, told.BackPrice
 		}
+		if back != nil && back.Tilted != nil {
+			back.Tilted.Multipliers[x.Row] = told.TiltedPrice
+		}
 	}
 }
 
@@ -97,6 +100,8 @@ func (m *Problem) TellsLosses(u *model.Update) bool {
 		p, back = m.NewPoint(), m.NewPoint()
 		if u.Slices[0].Back == nil {
 			back = nil
+		} else if slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return s.Back.HasTilted() }) {
+			back.Tilted = m.NewPoint()
 		}
 		m.ReadLosses(u, p, back)
 	}

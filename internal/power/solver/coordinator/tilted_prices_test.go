@@ -127,3 +127,14 @@ func TestTiltedPricesAcrossAFullTieAreCheckedAgainstOnlyTheNeighboursBorders(t *
 		t.Error("no tie has a tilted shadow price")
 	}
 }
+
+// A witness tallies the losses again from what the update tells. If it overlooked the tilted price of energy, no such round could be issued.
+func TestATiltedPriceOfEnergyCostsNoRegionItsData(t *testing.T) {
+	p := reservingPool()
+	p.method.Bids = true
+	iv := p.solve(t, pinnedLosses())
+	last := &iv.updates[iv.final-1].Slices[2]
+	if last.Disclose || last.Losses.Pieces[0].TiltedPrice == 0 {
+		t.Errorf("disclosed is %v, and the tilted price of energy is %g", last.Disclose, last.Losses.Pieces[0].TiltedPrice)
+	}
+}
