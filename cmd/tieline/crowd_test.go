@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
@@ -132,6 +133,7 @@ func (p *crampedPool) awaitMetric(address, line string) (text []byte) {
 }
 
 func TestACrowdAtAnyPortStopsNothing(t *testing.T) {
+	longtest.Medium(t)
 	const get = "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	web := []string{"", "GET /liv", fmt.Sprintf(get, "/metrics"), fmt.Sprintf(get, "/v1/intervals/99?wait=60")}
 	link := []string{"", "tieline/2", "tieline/2" + strings.Repeat("x", 72)}

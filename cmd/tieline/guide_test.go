@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/childtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -23,6 +24,7 @@ import (
 // TestDeploymentGuideWorksAsWritten runs every sh block of the guide, and then of the procedures, in one
 // shell, with real processes. It changes nothing but the port numbers.
 func TestDeploymentGuideWorksAsWritten(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, tool := range []string{"bash", "curl", "jq"} {
 		if _, err := exec.LookPath(tool); err != nil {

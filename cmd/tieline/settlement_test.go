@@ -199,6 +199,7 @@ func (d *tradingDay) statement(flags ...string) (s statement.Statement) {
 }
 
 func TestARealPoolIsSettledAndItsDisputesToo(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	d := newTradingDay(t, synth.Options{})
 	var outcomes []*client.Outcome

@@ -10,6 +10,7 @@
 package longtest
 
 import (
+	"flag"
 	"os"
 	"testing"
 )
@@ -31,9 +32,10 @@ func Only(t *testing.T) {
 }
 
 // Medium skips a test that is too costly for the short ones, but that the race detector should see.
+// It does run if -run chooses the tests, so that a command which names it never passes with nothing done.
 func Medium(t *testing.T) {
 	t.Helper()
-	if os.Getenv(variable) == "" {
+	if os.Getenv(variable) == "" && flag.Lookup("test.run").Value.String() == "" {
 		t.Skip("a medium test: set TIELINE_LONG_TESTS=1 to run it")
 	}
 }

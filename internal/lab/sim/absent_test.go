@@ -14,6 +14,7 @@ import (
 
 // In the larger pools no agent audits every absent region.
 func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	schemes := []Scheme{FalseAbsence, ChangedOutputs, PhantomStandIn}
 	campaign(t, 6, func(seed uint64) Scenario {
@@ -51,6 +52,7 @@ func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 }
 
 func TestReplicasThatWithholdAuditRepliesMakeNoAuditorLate(t *testing.T) {
+	longtest.Medium(t)
 	withhold := treachery("withheld audit replies", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			if _, ok := p.Message.(*dispatch.AuditReply); ok && p.From == t.party {
@@ -85,6 +87,7 @@ func TestSlowAgentAuditsManyAbsentRegionsInOneRoundTrip(t *testing.T) {
 
 // Over these seeds the junta's victim is absent, or present with an absent neighbour, or neither.
 func TestAllReplicasTogetherCannotShiftAPayment(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, 7, func(seed uint64) Scenario {
 		s := Calm(seed)

@@ -81,6 +81,7 @@ func pointsAt(index int) func(Scenario, *Result) error {
 }
 
 func TestAuditAgentCannotVetoByLeavingOutItsResult(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 7, from2(1, Shy))
 		s.Regions = 4
@@ -89,6 +90,7 @@ func TestAuditAgentCannotVetoByLeavingOutItsResult(t *testing.T) {
 }
 
 func TestAuditAbsurdAgentCostsOnlyItsOwnRegion(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, closing := range []bool{false, true} {
 			struck := false
@@ -198,6 +200,7 @@ func balanced(s Scenario, r *Result) error {
 // The control: an impostor that alters nothing changes nothing. So it is the lie
 // that has the others left out, and not a silence.
 func TestAuditControlHonestImpostor(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		honest := misreporting("nothing", func(*impostor, *signed.Report, *signed.Equivalent) {})
 		play(t, audited(replicas, 3, from2(1, honest)), allSaved, namesNobody)

@@ -114,6 +114,7 @@ func TestAuditCensorGainsNothingFromALongInterval(t *testing.T) {
 }
 
 func TestAuditLeaderCannotLockAgentsOntoTwoDispatches(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		r := play(t, audited(replicas, 3, byLeader(1, Splitter(1, true))), allSaved)
 		if confirmed := r.Counts[string(machine.Confirmed)]; confirmed <= len(r.Intervals)*r.Pool.Current().Quorum() {
@@ -125,6 +126,7 @@ func TestAuditLeaderCannotLockAgentsOntoTwoDispatches(t *testing.T) {
 // The same trick, from a replica that comes back, and that has the lead in one
 // interval after another because the others restart until it does.
 func TestAuditLeaderCannotHaveAnHonestAgentSuspended(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 5, Fault{Whom: Replicas(1), What: Splitter(1, false)})
 		s.Regions, s.Settings.PeriodMs = 4, 75_000
@@ -146,6 +148,7 @@ func TestAuditLeaderCannotHaveAnHonestAgentSuspended(t *testing.T) {
 // The liar changes some other field of the victim's header along with its content.
 // One flipped bit of a salt once made the two no proof.
 func TestAuditEquivocatorWithAnotherSaltIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, move := range []func(*signed.Header){
 			func(h *signed.Header) { h.Turn++ },
@@ -171,6 +174,7 @@ func TestAuditEquivocatorWithAnotherSaltIsNamed(t *testing.T) {
 // The control. The simulator once ended every fault after two deadlines, and asked
 // for progress only then. Here the pool is halted behind the referee's back.
 func TestAuditControlRunDoesNotExcuseAHalt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	halt := Harm{"secret halt", func(w *world, _ *node) func() { return w.hatch(func(packet) []packet { return nil }) }}
 	for _, owed := range []bool{true, false} {

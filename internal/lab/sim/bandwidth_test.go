@@ -18,6 +18,7 @@ func onThinLines(replicas int, faults ...Fault) Scenario {
 }
 
 func TestLinesCarryNoMoreThanTheirBandwidth(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := onThinLines(3)
 	s.Latency, s.Jitter = time.Microsecond, 0

@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // In a regional blackout the region's agent dies and its ties trip, both at once.
 func TestRegionThatGoesDarkStopsNobody(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, secured := range []bool{false, true} {
 		const dark = 2

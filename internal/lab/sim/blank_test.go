@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // Replica 1 and agent 4 miss two dispatches, and then the rest stop. All come back but for replica 3 and agent 3,
 // which are the only ones that still have those dispatches.
 func TestAgentsWithNoStateLetNobodyGoOnFromAShorterHistory(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, c := range map[string]lostDisks{
 		"empty disks":                    {},

@@ -14,6 +14,7 @@ import (
 // A node checks a proposal before its agent sees it. It must not throw a signed
 // header away with content that fails, or that agent could not tell on the leader.
 func TestSecondHeaderOnASpoiltProposalIsProof(t *testing.T) {
+	longtest.Medium(t)
 	twoHeaders := treachery("a second header on a spoilt proposal", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			genuine, ok := p.Message.(*signed.Proposal)
@@ -38,6 +39,7 @@ func TestSecondHeaderOnASpoiltProposalIsProof(t *testing.T) {
 // Wrong clocks excuse a refusal only if there are too many of them. The referee is
 // left to work that out here, so the scenario does not say that a dispatch is owed.
 func TestFewClocksThatLeapPastTheDeadlineCostNoInterval(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, whom := range []Target{Leader, Witness, Agents(0, 1)} {
 			s := audited(replicas, 2, Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: whom, For: time.Second, What: ClockJump(time.Minute)})
@@ -52,6 +54,7 @@ func TestFewClocksThatLeapPastTheDeadlineCostNoInterval(t *testing.T) {
 // While most keys stay, agents learn the new one from a replica. Once most have changed
 // and the other replicas are away, they have no link, and must learn the keys by a visit.
 func TestPoolGoesOnWhenReplicasGetNewKeysWhileOneIsAway(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, rekeyed := range []Target{Replicas(2), Replicas(2, 3)} {
 		play(t, outage(3,
@@ -63,6 +66,7 @@ func TestPoolGoesOnWhenReplicasGetNewKeysWhileOneIsAway(t *testing.T) {
 // While the leader's site is cut off, a liar and one honest replica pass the lead round and round,
 // and each turn doubles the time that the next has for the overdue refusal. The liar must not inherit all that.
 func TestTurnsLostInAnOutageDoNotLetALiarHoldUpTheRefusal(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	if r := Run(traced(Secured(Mixed(2204474)))); r.Failure != nil {
 		t.Error(r.Failure)
@@ -81,6 +85,7 @@ func TestAnOutageNearResonanceLeavesNoFlowInDoubt(t *testing.T) {
 }
 
 func TestClockThatGoesBackForAMomentInMidIntervalCostsNoRegionItsPlace(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), For: 2 * time.Second, What: ClockJump(-time.Minute)})
 		s.Settings.PeriodMs = 60_000
@@ -91,6 +96,7 @@ func TestClockThatGoesBackForAMomentInMidIntervalCostsNoRegionItsPlace(t *testin
 // In the first, every agent starts on a clock that is behind, and is mended after the opening.
 // In the second, a clock goes back for 2 s between the opening and its agent's next step.
 func TestClocksThatAreBehindAroundAnOpeningCostNothingOnceMended(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, seed := range []uint64{11014975, 11007399} {
 		if r := Run(traced(Mixed(seed))); r.Failure != nil {

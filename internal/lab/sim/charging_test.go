@@ -41,6 +41,7 @@ var shunner = treachery("sends one agent nothing", pool.ReplicaRole, func(t trai
 
 // The witnesses' copies are lost while the agent is cut off. The next must not wait until its allowance is spent.
 func TestStarvedRegionIsSentItsRoundSoonAfterItsLineComesBack(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, way := range []Way{Both, Inbound} {
 		s := inRing(3, from2(0, Slow(Outbound, limits.SlowRegion)), Fault{At: Moment{Interval: 2}, Whom: Leader, What: shunner},
@@ -86,6 +87,7 @@ var reissuer = treachery("shows the witnesses each dispatch late", pool.ReplicaR
 })
 
 func TestLeaderCannotChargeASlowRegionForAuditsByShowingItsDispatchesLate(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := inRing(replicas, from2(0, Slow(Outbound, limits.SlowRegion)), Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(3), What: gone},
 			Fault{At: Moment{Interval: 2}, Whom: Leader, What: reissuer})

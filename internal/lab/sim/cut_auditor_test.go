@@ -9,6 +9,7 @@ import (
 
 // Its requests are lost, and so are its first reminders.
 func TestAnAuditorThatIsCutOffForLessThanThePatienceIsCovered(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for regions, absent := range map[int][]int{7: {0}, 40: {0, 3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33}} {
 			for _, away := range longtest.Choose([]time.Duration{2000}, []time.Duration{1100, 2000, 3000, 4000}) {

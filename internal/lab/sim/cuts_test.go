@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -41,6 +42,7 @@ func cutsIn(t *testing.T, r *Result, interval uint64) map[int]float64 {
 }
 
 func TestAnEnrolledGuessGivesWayBeforeAnyLimit(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, market := range chordedMarkets() {
 		t.Run(name, func(t *testing.T) {
@@ -57,6 +59,7 @@ func TestAnEnrolledGuessGivesWayBeforeAnyLimit(t *testing.T) {
 }
 
 func TestAnEnrolledGuessGivesWayBeforeAPair(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	twoWeakLines := func(interval uint64, c *grid.Case, regionOf map[int]int) {
 		dearUnitBehindAWeakLine(interval, c, regionOf)
@@ -74,6 +77,7 @@ func TestAnEnrolledGuessGivesWayBeforeAPair(t *testing.T) {
 }
 
 func TestAFalseEnrolledLoadShedsNoMembersLoad(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, market := range []grid.Market{{}, grid.DefaultMarket()} {
 		s := chorded(market, func(_ uint64, c *grid.Case, _ map[int]int) { c.Buses[4].LoadMW = 1e5 }, in(0, 2, Cut(Both)))
@@ -109,6 +113,7 @@ func TestNoCutHidesAMembersShortage(t *testing.T) {
 }
 
 func TestAnAbsentRegionWhoseOnlyNeighbourLeavesStopsNoPoolWithHardLimits(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := chorded(grid.Market{}, func(_ uint64, c *grid.Case, regionOf map[int]int) {
 		c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16, LoadMW: 30}}), 6
@@ -145,11 +150,13 @@ func wantTheSpurCut(t *testing.T, s Scenario) {
 }
 
 func TestAHeldShortageStopsNoPoolWhoseLimitsTurnHard(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	wantTheSpurCut(t, chorded(grid.DefaultMarket(), withASpur(func(uint64) int { return 1 }), in(2, 2, Cut(Both)), in(3, 1, NewMarket(grid.Market{}))))
 }
 
 func TestAHeldSurplusStopsNoPoolWhoseLimitsTurnHard(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	exporting := func(interval uint64, c *grid.Case, regionOf map[int]int) {
 		withASpur(func(uint64) int { return 1 })(interval, c, regionOf)
@@ -164,6 +171,7 @@ func TestAHeldSurplusStopsNoPoolWhoseLimitsTurnHard(t *testing.T) {
 }
 
 func TestAnAbsentRegionThatRetiresALineStopsNoPoolWithHardLimits(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	lines := func(interval uint64) int {
 		if interval >= 3 {
@@ -202,6 +210,7 @@ func behindTwoRegions(retired uint64, amends Harm) Scenario {
 }
 
 func TestAnAmendmentFarFromAnAbsentRegionStopsNoPoolWithHardLimits(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for wantMW, s := range map[float64]Scenario{8: behindTwoRegions(3, retiresALine(5)), 58: behindTwoRegions(math.MaxUint64, Leave)} {
 		t.Run(s.Faults[1].What.name, func(t *testing.T) {
@@ -235,6 +244,7 @@ func shortAfterAnAmendment(market grid.Market, retires int) Scenario {
 }
 
 func TestAMembersShortageCutsNoSignedLoad(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	noSurplus, noOverload := grid.DefaultMarket(), grid.DefaultMarket()
 	noSurplus.SurplusPrice, noOverload.LinePriceCap = 0, 0

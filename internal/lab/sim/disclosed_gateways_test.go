@@ -3,12 +3,14 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
 )
 
 // Region 9 is a late founder, whose enrolled guess runs a dear unit behind a weak line. Only a central solve can cut that.
 func TestACentralSolveTakesTheHoldersOfGateways(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, market := range marketsAroundAnOutside() {
 		s := aroundAnOutside(market, in(0, 9, Cut(Both)))

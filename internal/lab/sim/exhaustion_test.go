@@ -74,6 +74,7 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 
 // The liar tells one replica, again and again, of turns far ahead.
 func TestLiarCannotDriveTheHonestReplicasTermsApart(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, longest := range []uint64{1, 1 << 4, 1 << 12, 1 << 35} {
 		s := punctual(Fault{At: Moment{Interval: 1, Message: "Round"}, Whom: Next(2), What: pumpedTerms(longest)})

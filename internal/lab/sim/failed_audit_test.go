@@ -71,6 +71,7 @@ func TestARegionThatFailsItsOwnAuditCannotStopThePool(t *testing.T) {
 
 // A leader's header and one lying witness are a majority, so the header must wait for the leader's audit.
 func TestNoHonestLeaderSignsADispatchThatFailsItsAudit(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := onPlainRing(2, func(_ uint64, c *plainRing) {
 		c.Branches[1].EmergencyMW = 20

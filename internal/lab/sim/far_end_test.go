@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 )
@@ -29,6 +30,7 @@ func eachFarEnd(t *testing.T, s Scenario, judge func(t *testing.T, parts []dispa
 }
 
 func TestALinkThatItsFarEndHasOutLeavesItsBusIdle(t *testing.T) {
+	longtest.Medium(t)
 	s := bazaar(3, func(_ uint64, c *grid.Case) {
 		c.Links = []grid.CaseLink{{ID: 1, From: 5, To: 3, InService: true, MaxMW: 100}}
 	})
@@ -41,6 +43,7 @@ func TestALinkThatItsFarEndHasOutLeavesItsBusIdle(t *testing.T) {
 }
 
 func TestALinkThatItsFarEndHasOutFeedsNoIsland(t *testing.T) {
+	longtest.Medium(t)
 	s := bazaar(3, func(_ uint64, c *grid.Case) { // buses 5 and 6 are an island, with a tie
 		c.Branches[4].To, c.Branches[5].InService, c.Buses[5].LoadMW = 6, false, 50
 		c.Links = []grid.CaseLink{{ID: 1, From: 5, To: 3, InService: true, MinMW: -100}}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -18,6 +19,7 @@ func apart(faults ...Fault) Scenario {
 
 // One agent is never sent the round, and so never shows it.
 func TestALeaderThatDiesWhileItSendsCostsNoGrace(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	dies := treachery("dies before its last update is sent", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
@@ -39,6 +41,7 @@ func TestALeaderThatDiesWhileItSendsCostsNoGrace(t *testing.T) {
 
 // The witness after the leader usually makes the certificates. They take two hops more by way of the leader.
 func TestTheOtherWitnessSoonCertifiesForOneThatIsCutOff(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	took := func(faults ...Fault) time.Duration {
 		s := apart(faults...)

@@ -63,6 +63,7 @@ func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
 }
 
 func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const late = 2 * time.Second
 	clean := play(t, punctual()).Intervals[2].Took()
@@ -73,6 +74,7 @@ func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
 }
 
 func TestSlowLeaderIsReplaced(t *testing.T) {
+	longtest.Medium(t)
 	for _, replicas := range []int{3, 5} {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: "Round"}, Whom: Leader, What: Slow(Outbound, 700*time.Millisecond)})
 		s.Replicas, s.Settings.MinRounds = replicas, 12
@@ -110,6 +112,7 @@ func TestAgentWhoseClockIsPutBackTakesPartAgain(t *testing.T) {
 }
 
 func TestOpeningsFromClocksThatWereAheadAreForgotten(t *testing.T) {
+	longtest.Medium(t)
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0, 1, 2, 3), For: time.Second, What: ClockJump(15 * time.Second)})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 3000, 3000, 7
 	for n, it := range play(t, s).Intervals {
@@ -128,12 +131,14 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 }
 
 func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	costsOnePatience(t, punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))
 }
 
 // A region may come back at any moment, so the time for which it was gone before the opening does not count against it.
 func TestRegionThatWasGoneBeforeTheOpeningHasTheWholePatience(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), What: Cut(Both)})
 	s.Settings.PeriodMs = s.Settings.DeadlineMs
@@ -186,6 +191,7 @@ func TestInfeasibleIntervalIsRefusedFastWithAReplicaDown(t *testing.T) {
 }
 
 func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Decision"} {
 		at := Moment{Interval: 2, Message: message, Round: 3}

@@ -4,12 +4,14 @@ import (
 	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // Region 1 opens the line to its link's bus, and forces the link all the same.
 // Whatever it bids there, its neighbour pays no more than at the shortage price.
 func TestAnEndThatForcesItsLinkCannotNameItsPrice(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, c := range []struct{ bid, otherMaxMW, wantPerH float64 }{{0, 300, 755_250}, {1e6, 300, 755_250}, {1e6, 0, 0}} {
 		s := bazaar(3, func(_ uint64, whole *grid.Case) {

@@ -77,6 +77,7 @@ func TestLeaderGoesAsAWitnessLosesItsDisk(t *testing.T) {
 // goes back to the disk that it had when the interval opened. The agents will sign nothing
 // else, and only they still hold its content.
 func TestLockedDispatchThatEveryReplicaHasLostIsRebuilt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	opening, confirming := Moment{Interval: 2, Message: "Update"}, Moment{Interval: 2, Message: "Confirmation", Skip: 5}
 	for name, c := range map[string]struct {

@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 func TestFuzzingMemberCrashesNobodyInAnyMarket(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	pools := pooltest.EachMarket()
 	campaign(t, uint64(len(pools)), func(seed uint64) Scenario {

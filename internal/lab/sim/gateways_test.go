@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -29,6 +30,7 @@ func besideAnOutside(faults ...Fault) Scenario {
 }
 
 func TestThePoolServesNoGatewaysLoadWithoutTheOtherGateways(t *testing.T) {
+	longtest.Medium(t)
 	s := besideAnOutside(in(0, 4, Cut(Both)))
 	if err := waitsFor(4)(s, Run(s)); err != nil {
 		t.Error(err)
@@ -104,6 +106,7 @@ func marketsAroundAnOutside() []grid.Market {
 }
 
 func TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, market := range marketsAroundAnOutside() {
 		play(t, aroundAnOutside(market, in(0, 4, Cut(Both))), covered(4, 0, 0))
@@ -120,12 +123,14 @@ func TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched(t *testing.T) {
 
 // Region 3 has bid under one ruling by then, and must go on under another.
 func TestAPoolGoesOnWhenAHolderIsLostAfterItsFiguresWereRuledOn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	cut := Fault{At: Moment{Interval: 1, Round: 3}, Whom: Agents(3), What: Cut(Both)}
 	play(t, unshifted(aroundAnOutside(grid.DefaultMarket(), cut)), covered(4, 0, 0))
 }
 
 func TestHoldersOfGatewaysJoinOneAfterAnother(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, market := range marketsAroundAnOutside() {
 		s := aroundAnOutside(market, in(0, 3, Cut(Both)), in(0, 4, Cut(Both)))
@@ -136,6 +141,7 @@ func TestHoldersOfGatewaysJoinOneAfterAnother(t *testing.T) {
 }
 
 func TestAPoolGoesOnWhileAnUndispatchedHoldersUnitMayBeLost(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	market := grid.DefaultMarket()
 	market.Contingencies.Named = []grid.NamedContingency{{Name: "one", Gens: []int{4}}, {Name: "two", Gens: []int{2, 4}}}
@@ -143,6 +149,7 @@ func TestAPoolGoesOnWhileAnUndispatchedHoldersUnitMayBeLost(t *testing.T) {
 }
 
 func TestUndispatchedHoldersKeepTheirSharesOfTheSchedule(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	playUnder := func(market grid.Market, openTies ...int) {
 		s := aroundAnOutside(market, in(0, 3, Cut(Both)), in(0, 4, Cut(Both)))
@@ -180,6 +187,7 @@ func withExports(s Scenario, exportsMW map[uint64]float64) Scenario {
 }
 
 func TestAnAbsentHoldersGatewaysFollowTheSchedule(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	exportsMW := map[uint64]float64{0: -8, 1: -8, 2: -2, 3: 4, 4: -8}
 	for _, market := range marketsAroundAnOutside() {
@@ -201,6 +209,7 @@ func TestAnAbsentHoldersGatewaysFollowTheSchedule(t *testing.T) {
 }
 
 func TestTheNewestScheduleOutlastsItsHolders(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, market := range marketsAroundAnOutside() {
 		s := aroundAnOutside(market, in(0, 4, Cut(Both)), in(0, 3, Cut(Both)))

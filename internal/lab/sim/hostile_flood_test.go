@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -14,6 +15,7 @@ import (
 // A witness sends rounds of its own, which nobody will ever check, and which are far
 // larger than an honest one.
 func TestWitnessCannotFillTheOthersMemory(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	var before, after int
 	hoard := Harm{"large rounds", func(w *world, n *node) func() {
@@ -70,6 +72,7 @@ var squanderer = treachery("leaves the agents auditing", pool.ReplicaRole, func(
 })
 
 func TestLeaderCannotLeaveTheAgentsAuditingItsDispatch(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, from2(1, Crash(Killed, KeptDisk)), Fault{At: Moment{Interval: 2}, Whom: Leader, What: squanderer})
 		s.Data = meshed(s.Regions)
@@ -119,6 +122,7 @@ func shredder(target uint64) Harm {
 }
 
 func TestLeaderCannotEquivocateBehindAFloodOfHeaders(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, round := range []uint64{1, 2} { // under bids the first may be the last
 		play(t, lasting(round, punctual(byLeader(1, shredder(round)))), allSaved, namesTheLiars)
@@ -128,6 +132,7 @@ func TestLeaderCannotEquivocateBehindAFloodOfHeaders(t *testing.T) {
 // The liar first fills the others' archives with headers for an interval far ahead,
 // so that they keep none of the open one.
 func TestEquivocatorThatHasFilledTheArchivesIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	fill := treachery("fills the archives", pool.ReplicaRole, func(t traitor) plot {
 		for i := range uint64(limits.HeadersKept) {

@@ -50,6 +50,7 @@ var marooner = treachery("keeps a witness checking", pool.ReplicaRole, func(t tr
 })
 
 func TestHistoryReachesAWitnessThatALiarKeepsFromCatchingUp(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		r := play(t, audited(replicas, 3,
 			Fault{At: Moment{Interval: 2}, Whom: Next(2), What: LongJobs(50 * time.Millisecond)},
@@ -126,6 +127,7 @@ var scribbler = treachery("writes the others' notes", pool.ReplicaRole, func(t t
 })
 
 func TestHistoryHasNoNotesThatNoClientCanRead(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: scribbler})
 		s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000

@@ -146,6 +146,7 @@ var snoop = puppetry("draws the rounds out", func(u *puppet) {
 
 // Of three replicas a witness makes the certificates, which spares the puppet that.
 func TestLeaderCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: snoop}), allSaved, keepsPrivacy, namesNobody)
 }
@@ -153,6 +154,7 @@ func TestLeaderCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 // A leader's accomplice signs a report that discloses its own data unasked. It names
 // no real round, so nobody can judge it, but one such input once made a request due.
 func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	snoop := puppetry("has an accomplice disclose first", func(u *puppet) {
 		if u.round > 0 {
@@ -203,6 +205,7 @@ var penelope = puppetry("undoes the rounds' progress", func(u *puppet) {
 })
 
 func TestLeaderCannotMakeTheRegionsDiscloseByUndoingTheirProgress(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	play(t, audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: penelope}), allSaved, keepsPrivacy, namesNobody)
 }

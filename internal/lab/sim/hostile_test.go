@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -92,6 +93,7 @@ var sluggard = treachery("issues nothing", pool.ReplicaRole, func(t traitor) plo
 })
 
 func TestAgentIsNotLateForARoundOfALeaderThatItHasCaught(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for round, rounds := range map[uint64]uint64{1: 0, 2: 3} { // under bids the first may be the last
 		r := play(t, lasting(rounds, audited(5, 2,
@@ -163,6 +165,7 @@ func TestAgentAndLeaderTogetherCannotRunOutTheClock(t *testing.T) {
 
 // Of five replicas, the two whose turns come as the pool begins to hurry are bad.
 func TestAgentAndTwoLateLeadersCannotRunOutTheClock(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := audited(5, 2, from2(1, filibuster),
 		Fault{At: Moment{Interval: 2}, Whom: Next(4), What: sluggard},
@@ -198,6 +201,7 @@ var quibbler = treachery("declines until each leader's time is up", pool.AgentRo
 })
 
 func TestAgentCannotUseUpEachHurriedLeadersShare(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, from2(1, quibbler))
 		s.Regions, s.Data = 4, meshed(4)

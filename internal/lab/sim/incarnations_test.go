@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -54,6 +55,7 @@ var backdater = treachery("starts over in an earlier incarnation", pool.AgentRol
 // If the replicas keep different accounts of an agent, each honest leader in turn waits out its
 // whole allowance, and then loses its turn for leaving it out.
 func TestAgentCannotSetTheReplicasAgainstEachOtherWithBackdatedIncarnations(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := inRing(replicas, from2(1, backdater), from2(4, Slow(Outbound, time.Second)))
 		play(t, leadersKeepTheirShares(t, s), carriesOn)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -39,6 +40,7 @@ func TestARampWindowDoesNotWidenAfterItsRegionWasUndispatched(t *testing.T) {
 
 // The region stays away for a second amendment too, and comes back with nothing on its disk.
 func TestALastSetPointOutlastsSeveralDispatchesAmendmentsAndALostDisk(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := climbing(5, withSpur,
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Agents(0), What: Crash(PowerLost, EmptyDisk)},
@@ -53,6 +55,7 @@ func TestALastSetPointOutlastsSeveralDispatchesAmendmentsAndALostDisk(t *testing
 
 // Region 4 is down when it buys region 5's generator, which becomes dear then, and can fall by 5 MW an interval.
 func TestAGeneratorWhoseNewOwnerIsAbsentKeepsItsRampWindow(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	sale := Harm{"sells a generator", func(w *world, n *node) func() {
 		w.amend(&pool.Amendment{Reason: "a sale", Enrol: []*pool.Member{w.enrolment(w.byParty[pool.Agent(4)], 2), w.enrolment(n, 2)}})

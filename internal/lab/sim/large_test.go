@@ -122,6 +122,7 @@ func TestWitnessesThatKeepAskingForCopiesCannotFillALargeRegionsLine(t *testing.
 }
 
 func TestLargeReportOutlivesTheLeaderThatItWasSentTo(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := withLargeRegion(5, 1, Fault{At: Moment{Interval: 1, Message: "Update", Round: 3, Delay: 200 * time.Millisecond}, Whom: Leader, What: gone})
 	t.Log(play(t, s, allSaved, savedWithin(14*time.Second)).Intervals[1].Took())
@@ -130,6 +131,7 @@ func TestLargeReportOutlivesTheLeaderThatItWasSentTo(t *testing.T) {
 // While the line is narrow the witnesses ask for copies. Those must not make the next
 // report late too, and so on for the rest of the interval.
 func TestCopiesOfOneLateReportDoNotDelayAllTheRest(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const spell = 2 * time.Second
 		s := withLargeRegion(replicas, 1, Fault{At: Moment{Interval: 1, Message: "Update", Round: 3}, Whom: Agents(0), For: spell, What: Throttle(20_000)})
@@ -138,6 +140,7 @@ func TestCopiesOfOneLateReportDoNotDelayAllTheRest(t *testing.T) {
 }
 
 func TestLargeRegionThatSignsTwoReportsIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := withLargeRegion(3, 1, Fault{Whom: Agents(0), What: Drill(workload.DoubleSign, 1, 2, 0)})
 	if r := play(t, s); !r.Named[largeRegion] {

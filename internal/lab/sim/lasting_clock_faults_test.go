@@ -4,16 +4,19 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 func TestAnAgentWhoseClockLeapsAheadStaysIn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	play(t, onTheClock(ClockJump(time.Hour), 100*time.Second), allSaved)
 	play(t, onTheClock(ClockJump(5*time.Minute), 200*time.Second), allSaved) // it outlasts its probation
 }
 
 func TestAnAgentWhoseClockLeapsWithinOnePeriodStaysIn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, leap := range []time.Duration{20 * time.Second, 59900 * time.Millisecond, 65 * time.Second} {
 		play(t, onTheClock(ClockJump(leap), 100*time.Second), allSaved)
@@ -38,6 +41,7 @@ func TestALastingLeapOfEveryClockUsesUpNoFuture(t *testing.T) {
 }
 
 func TestAPoolThatStartsOnClocksThatAreBehindGoesOnOnceTheyAreRight(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p := newHandPool(t, 4)
 	p.reach(1, p.nodes...)

@@ -47,6 +47,7 @@ func TestLeapOfTheClocksUsesUpNoFuture(t *testing.T) {
 
 // Replicas that start on a wrong clock cannot tell it from a long outage. But the agents can.
 func TestReplicasThatStartTomorrowRefuseNoFuture(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 		play(t, periodic(audited(replicas, 3,
@@ -56,6 +57,7 @@ func TestReplicasThatStartTomorrowRefuseNoFuture(t *testing.T) {
 }
 
 func TestQuorumOfAgentsThatAreAheadLeavesOutNobodyWhoseClockIsRight(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: Agents(0, 1, 2, 3, 4), What: leap(12 * time.Second)})
 		s.Settings.PeriodMs = 60_000

@@ -57,6 +57,7 @@ func evictor(kinds int) Harm {
 }
 
 func TestFormerLeaderCannotPushOutTheNextLeadersRounds(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		play(t, audited(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: evictor(40)}), allSaved)
 	})
@@ -108,6 +109,7 @@ func annotator(annotate func(traitor, *machine.Record)) Harm {
 // The API serves the count of rounds beside the dispatch in force, and a client
 // that cannot read the count might take the whole answer for a lie, from every replica.
 func TestReplicaCannotWriteNotesThatNoClientCanRead(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: annotator(func(_ traitor, r *machine.Record) { r.Rounds = math.MaxUint64 })})
 		s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
@@ -224,6 +226,7 @@ func TestLeaderCannotFillTheWitnessesMemoryBetweenIntervals(t *testing.T) {
 
 // A replica need not lead for an agent to keep its rounds.
 func TestWitnessCannotFillAnAgentsMemory(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const floats = 1 << 20 // the frame may be 32 times as large
 		var before, after int

@@ -87,6 +87,7 @@ func namesTheLeader(t *testing.T, r *Result) {
 }
 
 func TestCollusionWithJustUnderAThirdCertifiesNoLie(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual(byLeader(2, Collusion))
 	s.Regions, s.Replicas = 10, 5
@@ -97,6 +98,7 @@ func TestCollusionWithJustUnderAThirdCertifiesNoLie(t *testing.T) {
 
 // With this much jitter the victim's header often comes after a quorum's shares.
 func TestLieToOneAgentIsCaughtInItsRoundWhoeverAnswersFirst(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, 8, func(seed uint64) Scenario {
 		s := Calm(seed)
@@ -115,6 +117,7 @@ func TestLieToAnAgentLeftOutOfTheCertificateIsProvenOnceItIsHeard(t *testing.T) 
 }
 
 func TestAgentIgnoresCounterfeitCertificates(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, c := range Counterfeits {
 		t.Run(c.name, func(t *testing.T) {
@@ -127,6 +130,7 @@ func TestAgentIgnoresCounterfeitCertificates(t *testing.T) {
 }
 
 func TestAgentIgnoresReplayedRounds(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, round := range []workload.Round{1, 3, workload.Final} { // round 1 replays the interval before
 		play(t, punctual(Fault{Whom: Leader, What: Drill(workload.Replay, 2, round, 0)}), allSaved, namesNobody)
@@ -135,6 +139,7 @@ func TestAgentIgnoresReplayedRounds(t *testing.T) {
 
 // The other pool has the same members, keys and grid, and differs in a setting.
 func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual()
 	s.Settings.DeadlineMs++
@@ -177,6 +182,7 @@ func TestWitnessCannotFrameTheLeader(t *testing.T) {
 }
 
 func TestWitnessCannotUseUpTheRoundNumbers(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1}, Whom: Witness, What: BurntRounds})
 	s.Intervals, s.Settings.MinRounds = 1, 20
@@ -203,6 +209,7 @@ func TestDishonestAgentCostsOnlyItsOwnRegion(t *testing.T) {
 }
 
 func TestRegionThatSpoiledManySealsIsBackAsSoonAsItBehaves(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(1), What: Spoilers[0]})
 	s.Intervals, s.Owed = 6, true
@@ -213,6 +220,7 @@ func TestRegionThatSpoiledManySealsIsBackAsSoonAsItBehaves(t *testing.T) {
 
 // The victim is first sent a header that seems newer than any that will follow.
 func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, message := range []string{"Certificate", "Final", "Lock"} {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: message, Round: 2}, Whom: Leader, What: Decoy})

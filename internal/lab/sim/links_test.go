@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -26,6 +27,7 @@ func withLinks(replicas int, faults ...Fault) Scenario {
 }
 
 func TestLinksAreDispatchedAndHeldWithEitherEnd(t *testing.T) {
+	longtest.Medium(t)
 	for _, index := range []int{0, 1, 2} {
 		r := play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(index), For: time.Minute, What: Crash(Killed, KeptDisk)}))
 		for interval := uint64(1); interval <= 3; interval++ {
@@ -41,6 +43,7 @@ func TestLinksAreDispatchedAndHeldWithEitherEnd(t *testing.T) {
 }
 
 func TestLeaderThatAltersALinkIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range Misrouters {
 		t.Run(harm.name, func(t *testing.T) {
 			play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
@@ -49,6 +52,7 @@ func TestLeaderThatAltersALinkIsNamed(t *testing.T) {
 }
 
 func TestAgentThatMisstatesALinkIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range LinkCheats {
 		t.Run(harm.name, func(t *testing.T) {
 			play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: harm}), onlyAbsent(2, 0))
@@ -57,6 +61,7 @@ func TestAgentThatMisstatesALinkIsLeftOut(t *testing.T) {
 }
 
 func TestAllReplicasTogetherCannotAlterALink(t *testing.T) {
+	longtest.Medium(t)
 	for _, scheme := range []Scheme{DeratedLinks, TrippedLinks, TolledLinks, FreedLinks, UnlistedLinks, ShiftedLinkPayments} {
 		s := withLinks(3, Fault{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(scheme)})
 		if play(t, s).Counts[string(machine.Declined)] == 0 {
@@ -74,6 +79,7 @@ func TestAllReplicasTogetherCanHoldALinkAsItWas(t *testing.T) {
 }
 
 func TestALinkIsAddedByAnAmendmentOfBothEndsWhileOneIsAway(t *testing.T) {
+	longtest.Medium(t)
 	s := Calm(1)
 	s.Regions, s.Settings.DeadlineMs, s.Settings.PeriodMs = 4, 20_000, 20_000
 	s.Data = func(interval uint64) []*grid.Region {
@@ -106,6 +112,7 @@ func TestALinkIsAddedByAnAmendmentOfBothEndsWhileOneIsAway(t *testing.T) {
 
 // Region 3 is away from interval 3 to 5, and its stand-in has the link as it was.
 func TestALinkIsChangedOrRemovedByAnAmendmentWhileOneEndIsAway(t *testing.T) {
+	longtest.Medium(t)
 	for _, removed := range []bool{false, true} {
 		s := Calm(1)
 		s.Regions, s.Settings.DeadlineMs, s.Settings.PeriodMs = 4, 20_000, 20_000

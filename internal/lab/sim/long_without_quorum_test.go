@@ -1,8 +1,13 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+)
 
 func TestAPoolWhoseQuorumIsAwayForTwoIntervalsRefusesBothAndGoesOn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p := newHandPool(t, 8)
 	p.reach(1, p.nodes...)

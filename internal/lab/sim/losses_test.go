@@ -38,6 +38,7 @@ func withLosses(faults ...Fault) Scenario {
 }
 
 func TestLossesAreClearedAndHeldWithAnyRegion(t *testing.T) {
+	longtest.Medium(t)
 	for index := range 4 {
 		r := play(t, withLosses(Fault{At: Moment{Interval: 2}, Whom: Agents(index), For: time.Minute, What: Crash(Killed, KeptDisk)}), onlyAbsent(2, index))
 		first, second := r.Intervals[1].Outcome.Parts, r.Intervals[2].Outcome.Parts
@@ -67,6 +68,7 @@ func TestHeldLossesOutlastAnAmendmentThatEndsTheOthers(t *testing.T) {
 }
 
 func TestLeaderThatAltersLossesIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range Mislosers {
 		t.Run(harm.name, func(t *testing.T) {
 			play(t, withLosses(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
@@ -75,6 +77,7 @@ func TestLeaderThatAltersLossesIsNamed(t *testing.T) {
 }
 
 func TestAgentThatMisstatesItsLossesIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range LossCheats {
 		t.Run(harm.name, func(t *testing.T) {
 			play(t, withLosses(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: harm}), onlyAbsent(2, 0))
@@ -83,6 +86,7 @@ func TestAgentThatMisstatesItsLossesIsLeftOut(t *testing.T) {
 }
 
 func TestFalseTangentsChangeNoLosses(t *testing.T) {
+	longtest.Medium(t)
 	want := play(t, withLosses()).Intervals[2].Outcome.Parts[0].Listing.Lost
 	for _, harm := range TangentCheats {
 		t.Run(harm.name, func(t *testing.T) {
@@ -151,6 +155,7 @@ func TestATieThatOnlyItsFarEndHasOpenedLosesNothing(t *testing.T) {
 }
 
 func TestAllReplicasTogetherCannotChooseWhichTiesHaveLosses(t *testing.T) {
+	longtest.Medium(t)
 	for _, s := range []Scenario{withOpenedTie(lossCoup(CountedOpenTie, 0)), lossCoup(DroppedClosedTie, 0)} {
 		if r := play(t, s); r.Counts[juntaSealed] > 0 || r.Counts[juntaClosed] == 0 {
 			t.Errorf("%s: the agents sealed the lie, or were never shown it", s.Faults[0].What.name)

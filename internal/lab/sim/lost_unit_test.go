@@ -34,6 +34,7 @@ func TestALostUnitKeepsItsOwnPriceWithAnyRegionAbsent(t *testing.T) {
 }
 
 func TestAgentThatMisstatesAUnitThatMayBeLostIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, harm := range LostUnitCheats {
 		t.Run(harm.name, func(t *testing.T) {

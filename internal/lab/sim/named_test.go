@@ -36,6 +36,7 @@ func TestNamedContingenciesBindWithAnyRegionAbsent(t *testing.T) {
 }
 
 func TestAgentThatMisstatesWhatNamedContingenciesNeedIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, harm := range NamedCheats {
 		t.Run(harm.name, func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestAgentThatMisstatesWhatNamedContingenciesNeedIsLeftOut(t *testing.T) {
 }
 
 func TestLeaderThatMisstatesANamedContingencyLosesItsTurn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, harm := range Misnamers {
 		r := play(t, withTowers(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved)

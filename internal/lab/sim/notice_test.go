@@ -13,6 +13,7 @@ import (
 
 // While the agents are away for a moment, some replicas start on a clock that is a day ahead. Then all is put right.
 func TestAClockThatWasAheadLeavesNoNoticeOfTheFuture(t *testing.T) {
+	longtest.Medium(t)
 	for name, wrong := range map[string]int{"two clocks": 2, "one clock and a liar": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -62,6 +63,7 @@ func (p handPool) restart(nodes ...*node) {
 // Whatever the replicas have signed by then, they give notice unless one has given a receipt. Afterwards every agent
 // restarts, and so adopts any lock. The pool must go on with no voter to spare.
 func TestAQuorumThatHangsUpAtAnyMomentBeforeTheFirstReceiptLeavesANotice(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	step := longtest.Choose(40*time.Millisecond, 5*time.Millisecond)
 	for after := time.Duration(0); after <= 240*time.Millisecond; after += step {

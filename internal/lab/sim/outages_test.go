@@ -52,18 +52,21 @@ func TestLeaderThatAsksOnlySomeAgentsToSealIsFollowedByOneThatSaves(t *testing.T
 var atTheSeal = Moment{Interval: 2, Message: "Final"}
 
 func TestAgentThatDiesInSealingIsLeftOutOfThatInterval(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		play(t, outage(replicas, Fault{At: atTheSeal, Whom: Agents(1), What: gone}), onlyAbsent(2, 1), savedWithin(10*time.Second))
 	})
 }
 
 func TestAgentThatDiesAfterItsShareIsNotNeededAgain(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		play(t, outage(replicas, Fault{At: Moment{Interval: 2, Message: "Lock"}, Whom: Agents(1), What: gone}), onlyAbsent(2), savedWithin(10*time.Second))
 	})
 }
 
 func TestAgentThatFailsAtTheSealWhileAReplicaIsAwayIsLeftOutToo(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, failure := range []Harm{gone, NoWrites} {
 			s := outage(replicas, append(away(replicas), Fault{At: atTheSeal, Whom: Agents(1), What: failure})...)
@@ -102,6 +105,7 @@ func TestOneReplicaIsAwayAndOthersRestart(t *testing.T) {
 }
 
 func TestEverythingLosesPowerAndOneReplicaDoesNotComeBack(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Decision"} {
 			for _, lost := range []Target{Leader, Next(1)} {
@@ -129,6 +133,7 @@ func TestRoundsRiseThroughAPowerLossAtAnyMoment(t *testing.T) {
 }
 
 func TestSiteWithFourteenOfFortyAgentsIsLost(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		site := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
 		at := Moment{Interval: 2, Message: "Certificate"}
@@ -143,6 +148,7 @@ func TestSiteWithFourteenOfFortyAgentsIsLost(t *testing.T) {
 
 // With the usual quorum the pool cannot save, but all the replicas refuse on time.
 func TestIntervalIsRefusedOnTimeWithoutAQuorumOfAgents(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := faulty(Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0, 1), What: gone})
 		s.Replicas = replicas
@@ -155,6 +161,7 @@ func TestIntervalIsRefusedOnTimeWithoutAQuorumOfAgents(t *testing.T) {
 // Of three replicas, a liar and an old disk are no minority. There the old disk
 // comes back while the liar is an agent.
 func TestLiarAndOldDiskDoNotSplitThePool(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		liars := []Fault{from2(1, FalseConfirmer), from2(1, Boaster), from2(1, Partisan)}
 		if replicas == 5 {
@@ -214,6 +221,7 @@ func TestLiarThatLeadsBadlyLosesItsTurnAndCannotTakeItBack(t *testing.T) {
 }
 
 func TestHonestLeadersLongSolveIsNotAStall(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, at := range []Moment{{Interval: 2}, {Interval: 2, Message: "Certificate"}} {
 			s := audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 8 * time.Second, What: LongJobs(9 * time.Second)})

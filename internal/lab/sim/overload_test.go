@@ -26,6 +26,7 @@ func watching(see func(age time.Duration, p packet)) Fault {
 
 // The agents' answers come one after another, as they do when all share a processor. Nothing is lost.
 func TestAPoolThatIsMerelySlowIsSentNoRoundTwice(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	type copyOf struct {
 		to    pool.Party
@@ -129,6 +130,7 @@ func TestARegionsReturnCostsNoLeaderItsTurnWheneverItComes(t *testing.T) {
 }
 
 func TestARegionThatReturnsAfterTheRoundsHaveGoneAheadIsInTheDispatch(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, at := range []string{"", "Update"} {
 		for _, away := range []time.Duration{2550 * time.Millisecond, 2700 * time.Millisecond, 3500 * time.Millisecond, 4500 * time.Millisecond} {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -61,6 +62,7 @@ func absurdIn(when uint64) func(uint64, []*grid.Region) {
 }
 
 func TestRefusalWidensNoRampWindow(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	play(t, climbing(4, absurdIn(3)), climbs(0, 5, refused, 10))
 	// An agent that has forgotten everything learns the dispatch in force from a refusal.
@@ -70,6 +72,7 @@ func TestRefusalWidensNoRampWindow(t *testing.T) {
 
 // The region's telemetry is used while it is there, for that interval only, and not while it is absent.
 func TestAbsenceWidensNoRampWindow(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	measured := func(interval uint64, regions []*grid.Region) {
 		if interval == 2 || interval == 3 {
@@ -84,6 +87,7 @@ func TestAbsenceWidensNoRampWindow(t *testing.T) {
 }
 
 func TestRampsSurviveAnOldOrEmptyDisk(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, disk := range []Disk{OldDisk, EmptyDisk} {
 		for _, message := range []string{"Report", "Update", "Final", "Decision"} {

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -10,6 +11,7 @@ import (
 
 // The second file differs from the first in no branch, as is also so after an edit of region.json itself.
 func TestAnAbsentRegionIsHeldOnAChangeThatItsNewestFileDoesNotName(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	edit := func(interval uint64, c *grid.Case, _ map[int]int) {
 		addBranch(c, 4, 6)
@@ -32,6 +34,7 @@ func TestAnAbsentRegionIsHeldOnAChangeThatItsNewestFileDoesNotName(t *testing.T)
 }
 
 func TestContingenciesWatchALineThatAnAbsentRegionClosedByAnInput(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	closes := func(interval uint64, c *grid.Case, _ map[int]int) {
 		c.Branches[16].InService, c.Branches[16].EmergencyMW = interval > 1, 45
@@ -40,6 +43,7 @@ func TestContingenciesWatchALineThatAnAbsentRegionClosedByAnInput(t *testing.T) 
 }
 
 func TestAnAbsentRegionKeepsItsEmergencyRatingsWhileContingenciesAreOff(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	derates := func(interval uint64, c *grid.Case, _ map[int]int) {
 		if interval > 1 {
@@ -53,6 +57,7 @@ func TestAnAbsentRegionKeepsItsEmergencyRatingsWhileContingenciesAreOff(t *testi
 }
 
 func TestNewReplicasHoldARegionThatEnrolsAnewAsTheyDo(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	edit := func(interval uint64, c *grid.Case, _ map[int]int) {
 		if interval >= 4 {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -76,6 +77,7 @@ func limitsRegion2(t *testing.T, r *Result, interval uint64) {
 }
 
 func TestALateFounderAndANewcomerAreHeldAsTheyEnrolled(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, market := range chordedMarkets() {
 		t.Run(name, func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestALateFounderAndANewcomerAreHeldAsTheyEnrolled(t *testing.T) {
 }
 
 func TestNoChangeOfMarketOpensAnAbsentRegionsTies(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	markets := chordedMarkets()
 	for _, change := range [][2]string{
@@ -104,6 +107,7 @@ func TestNoChangeOfMarketOpensAnAbsentRegionsTies(t *testing.T) {
 }
 
 func TestAnAbsentRegionIsHeldOnTheEquipmentThatItEnrols(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		covered uint64
@@ -134,6 +138,7 @@ func TestAnAbsentRegionIsHeldOnTheEquipmentThatItEnrols(t *testing.T) {
 
 // Line 20 is a spare that the first file has open. Line 21 has an outage, which is in neither file.
 func TestAnAbsentRegionIsHeldOnWhatItsNewFileChangesOfOldBranches(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, change := range map[string]func(c *grid.Case){
 		"a rebuilt line":      func(c *grid.Case) { c.Branches[4].InService = false; addBranch(c, 5, 6) },
@@ -176,6 +181,7 @@ func TestARegionThatEnrolledUnderFormat3StaysHeldThroughAnAmendment(t *testing.T
 }
 
 func TestAnOldPoolGoesOnWithoutAStandInOnlyOnceTheTiesAreDeclaredOpen(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := chorded(grid.DefaultMarket(), func(interval uint64, c *grid.Case, _ map[int]int) {
 		c.Branches[2].InService, c.Branches[5].InService = interval < 3, interval < 3
@@ -191,6 +197,7 @@ func TestAnOldPoolGoesOnWithoutAStandInOnlyOnceTheTiesAreDeclaredOpen(t *testing
 }
 
 func TestOnlyTheAuditorsOfAnAbsentRegionGetTheKeyOfItsStandIn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := chorded(grid.DefaultMarket(), nil, in(0, 2, Cut(Both)))
 	var toAgents []byte
@@ -210,6 +217,7 @@ func TestOnlyTheAuditorsOfAnAbsentRegionGetTheKeyOfItsStandIn(t *testing.T) {
 }
 
 func TestAPoolGoesOnThoughItsLeaderCannotReadAnEnrolledStandIn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for index := range 3 {
 		s := chorded(grid.DefaultMarket(), nil, in(2, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])),

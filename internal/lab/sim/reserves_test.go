@@ -38,6 +38,7 @@ func withReserves(faults ...Fault) Scenario {
 }
 
 func TestReservesAreClearedAndHeldWithAnyRegion(t *testing.T) {
+	longtest.Medium(t)
 	for index := range 4 {
 		r := play(t, withReserves(Fault{At: Moment{Interval: 2}, Whom: Agents(index), For: time.Minute, What: Crash(Killed, KeptDisk)}), onlyAbsent(2, index))
 		first, second := r.Intervals[1].Outcome.Head.Requirements, r.Intervals[2].Outcome.Head.Requirements
@@ -60,6 +61,7 @@ func TestReservesAreClearedAndHeldWithAnyRegion(t *testing.T) {
 }
 
 func TestLeaderThatAltersReservesIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range Miscounters {
 		t.Run(harm.name, func(t *testing.T) {
 			play(t, withReserves(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
@@ -68,6 +70,7 @@ func TestLeaderThatAltersReservesIsNamed(t *testing.T) {
 }
 
 func TestAgentThatMisstatesItsReservesIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range ReserveCheats {
 		t.Run(harm.name, func(t *testing.T) {
 			play(t, withReserves(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: harm}), onlyAbsent(2, 0))
@@ -76,6 +79,7 @@ func TestAgentThatMisstatesItsReservesIsLeftOut(t *testing.T) {
 }
 
 func TestLiesAboutReservesThatNameNobodyChangeNothing(t *testing.T) {
+	longtest.Medium(t)
 	want := play(t, withReserves()).Intervals[2].Outcome.Head.Requirements
 	try := func(f Fault) {
 		t.Run(f.What.name, func(t *testing.T) {

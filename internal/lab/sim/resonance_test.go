@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -33,6 +34,7 @@ func tuning(tunedMWPerRad ...float64) Scenario {
 
 // No step doubles the magnification, which passes 1,000 in interval 3. The region is back once it has retuned its line.
 func TestARegionCannotCreepUpOnResonance(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := tuning(502, 501.1, 500.7, 500.00001, 500, 400)
 	for _, interval := range []uint64{3, 4, 5} {
@@ -43,6 +45,7 @@ func TestARegionCannotCreepUpOnResonance(t *testing.T) {
 
 // With no saved network to go back to, the pool does without a region at one end of the capacitor.
 func TestAPoolThatIsFoundedInResonanceGoesOn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, offMWPerRad := range []float64{0, 1e-9, 1e-6, 1e-3} {
 		s := tuning(500+offMWPerRad, 500+offMWPerRad, 400)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -43,6 +44,7 @@ func retraction(final bool) Harm {
 }
 
 func TestLieThatIsTakenBackAtOnceIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, final := range []bool{false, true} {
 			s := audited(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: retraction(final)})
@@ -54,6 +56,7 @@ func TestLieThatIsTakenBackAtOnceIsNamed(t *testing.T) {
 
 // The victims turn the forged dispatch away, so they hold no round to show. They must keep its header.
 func TestEquivocationIsNamedThoughEveryReplicaCrashesBesideIt(t *testing.T) {
+	longtest.Medium(t)
 	lie := forgery("a forged dispatch, and then the crash", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		if genuine.Draft == nil {
 			return nil

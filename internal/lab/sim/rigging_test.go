@@ -89,6 +89,7 @@ func TestAgentWithMalformedBidsIsLeftOut(t *testing.T) {
 }
 
 func TestAgentThatBidsOutOfTurnIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	eachHarm(t, []Harm{Diehard}, func(t *testing.T, replicas int, harm Harm) {
 		play(t, rigged(replicas, Agents(1), harm).Plain(), leftOutFor("proof of contradiction"), namesTheLiars)
 		play(t, rigged(replicas, Agents(1), harm), onlyAbsent(2, 1), carriesOn)
@@ -124,6 +125,7 @@ func TestExtremeBidsCostOnlyTheirOwnRegion(t *testing.T) {
 }
 
 func TestLeaderThatFavoursABidIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	eachHarm(t, []Harm{Favouritism, Patronage}, func(t *testing.T, replicas int, harm Harm) {
 		play(t, rigged(replicas, Leader, harm), allSaved, namesTheLiars)
 	})
@@ -177,6 +179,7 @@ func TestPoolChangesItsMethodAtAnyStep(t *testing.T) {
 }
 
 func TestRiggedBidsBreakNoPromise(t *testing.T) {
+	longtest.Medium(t)
 	needsBids(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](8, 30), Rigged, func(s Scenario, r *Result) error {

@@ -54,6 +54,7 @@ var misprints = []Harm{
 }
 
 func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	capped := func(name string, price float64) Harm {
 		return misstating(name, func(f *forger, r *signed.Round) bool {
@@ -84,6 +85,7 @@ func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
 
 // An absent region has signed nothing of this dispatch, so the lie leaves no proof.
 func TestLeaderThatLiesAboutAnAbsentRegionsViolationsLosesItsTurn(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, harm := range misprints {
 		t.Run(harm.name, func(t *testing.T) {
@@ -98,6 +100,7 @@ func TestLeaderThatLiesAboutAnAbsentRegionsViolationsLosesItsTurn(t *testing.T) 
 }
 
 func TestAgentThatLiesAboutScarcityIsLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	// This report agrees with itself, though not with its round, so it is no proof.
 	unproven := altering("an inflated overload of a tie", func(res *signed.Result) { res.Boundary.Sums[len(res.Boundary.Sums)-1].OverMW = 50 })

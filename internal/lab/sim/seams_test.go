@@ -228,6 +228,7 @@ func (t traitor) committedFor(interval uint64) time.Duration {
 
 // Each of the witness's jobs takes 50 ms, so the honest batch arrives while the liar's is being checked.
 func TestReplicaCannotKeepAnotherFromCatchingUp(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		r := play(t, audited(replicas, 3,
 			Fault{At: Moment{Interval: 2}, Whom: Next(2), What: LongJobs(50 * time.Millisecond)},
@@ -339,6 +340,7 @@ var planter = treachery("plants a report that cannot be filed", pool.ReplicaRole
 })
 
 func TestLeaderCannotHaveALargeRegionLeftOutByPlantingItsReport(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		play(t, withLargeRegion(replicas, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: planter}), allSaved)
 	})
@@ -389,6 +391,7 @@ var litterer = treachery("fills the witnesses' dispatch stores", pool.ReplicaRol
 })
 
 func TestLeaderCannotFillTheWitnessesMemoryForGood(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		var sizes []int
 		s := audited(replicas, 8, Fault{At: Moment{Interval: 2}, Whom: Leader, What: litterer})
@@ -426,6 +429,7 @@ var doubleDealer = treachery("hides its double reports", pool.AgentRole, func(t 
 })
 
 func TestAgentCannotHideADoubleReportBehindAThird(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		play(t, audited(replicas, 3, from2(1, doubleDealer)), carriesOn, namesTheLiars)
 	})

@@ -22,27 +22,32 @@ import (
 )
 
 func TestASecurePoolBreaksNoPromiseUnderMixedFaults(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](10, 30), func(seed uint64) Scenario { return Secured(Mixed(seed)) }, nil)
 }
 
 func TestNoOnePartyStopsASecurePoolWhileOthersCrash(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](3, 10), func(seed uint64) Scenario { return Secured(Siege(seed)) }, nil)
 }
 
 func TestAPoolWithDrawnLimitsBreaksNoPromiseUnderMixedFaults(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](10, 30), func(seed uint64) Scenario { return Limited(Mixed(seed)) }, nil)
 }
 
 func TestNoOnePartyStopsAPoolWithDrawnLimits(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](3, 10), func(seed uint64) Scenario { return Limited(Siege(seed)) }, nil)
 }
 
 // A region's sheet follows from the contingencies, though no branch of it has changed.
 func TestARunningPoolCanChangeItsContingencies(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := Calm(116)
 	s.Regions, s.Intervals = 4, 4
@@ -57,6 +62,7 @@ func TestARunningPoolCanChangeItsContingencies(t *testing.T) {
 
 // Some thirty pairs bind on one line, whether the region lists them or the leader does.
 func TestAPoolDispatchesALineWithManyPricedPairs(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, own := range []int{0, 37} {
 		s := Calm(1)
@@ -116,6 +122,7 @@ func lyingAboutPairs(lie PairLie) Fault {
 }
 
 func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s, honest := pairsBind(t)
 	// The leader's own state machine would go on with the rounds. The attacker closes on the answers instead.
@@ -147,6 +154,7 @@ func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
 }
 
 func TestALeaderThatLiesAboutPairsIsNamedOrReplaced(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s, honest := pairsBind(t)
 	for _, lie := range []PairLie{DroppedPairs, RaisedRatings, LowerRatings, RaisedFactors, InventedPair, TinyCap, HiddenPairs} {
@@ -210,6 +218,7 @@ func TestARegionCannotStopThePoolByTuningALineToACapacitor(t *testing.T) {
 // With contingencies, an opening report cannot be read without its region's lines. The agent
 // crashes before it is asked for them, and is back well within its patience.
 func TestAgentThatRestartsBeforeItHasSentItsLinesKeepsItsPlace(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, away := range []time.Duration{1800, 2800, 3600, 3900} {
 		crash := Fault{At: Moment{Interval: 1, Message: "Report", Delay: 30 * time.Millisecond}, Whom: Sender, For: away * time.Millisecond, What: Crash(PowerLost, KeptDisk)}

@@ -23,6 +23,7 @@ func countingCopies(s *Scenario) map[string]map[pool.Party]int {
 }
 
 func TestEachReplicaMakesTheDispatchAndSendsItsShare(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, absent := range []bool{false, true} {
 		t.Run(fmt.Sprint("a region is absent: ", absent), func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestEachReplicaMakesTheDispatchAndSendsItsShare(t *testing.T) {
 }
 
 func TestLieBehindAShortHeaderIsNeverSaved(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		harm  Harm
@@ -77,6 +79,7 @@ func TestLieBehindAShortHeaderIsNeverSaved(t *testing.T) {
 }
 
 func TestAbuseOfTheSharingOutCostsAMomentAndNoRegion(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	clean := play(t, punctual()).Intervals[2].Took()
 	check := func(t *testing.T, f Fault) {
@@ -95,6 +98,7 @@ func TestAbuseOfTheSharingOutCostsAMomentAndNoRegion(t *testing.T) {
 }
 
 func TestLiesAboutTheShortHeaderBreakNoPromiseUnderMixedFaults(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	harms := slices.Concat(Misdirectors, Shirkers, []Harm{ShortLie(true, true), ShortLie(true, false), ShortLie(false, false)})
 	campaign(t, longtest.Choose[uint64](3, 18), func(seed uint64) Scenario {

@@ -161,6 +161,7 @@ func TestMixedFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestSavingRacesRefusing(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](10, 20), Endgame, nil)
 }
@@ -223,11 +224,13 @@ func TestRandomAttacksAreCaughtAndSurvived(t *testing.T) {
 }
 
 func TestNoOnePartyStopsThePoolWhileOthersCrash(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](10, 40), Siege, nil)
 }
 
 func TestFuzzingMemberCrashesNobody(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	campaign(t, 9, func(seed uint64) Scenario {
 		s := Calm(seed)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -33,6 +34,7 @@ var staggerer = treachery("has the agents show headers far apart", pool.ReplicaR
 
 // The witness also withholds its share of the copies, which the leader sends later if there is slack.
 func TestAWitnessCannotMakeSlack(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := inRing(3, Fault{At: Moment{Interval: 1, Message: "Decision", Delay: 57 * time.Second}, Whom: Next(1), What: staggerer},
 		Fault{At: Moment{Interval: 2}, Whom: Next(1), What: Shirkers[0]})
@@ -44,6 +46,7 @@ func TestAWitnessCannotMakeSlack(t *testing.T) {
 
 // The agents' answers come so far apart that the slack is the whole patience. One agent then loses its links to two replicas.
 func TestADetourOpensInTimeHoweverMuchSlackThereIs(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	answered := Moment{Interval: 2, Message: "Update"}
 	s := inRing(3, Fault{At: answered, Whom: Agents(0), What: linkSevered(1)}, Fault{At: answered, Whom: Agents(0), What: linkSevered(2)})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 )
 
@@ -33,6 +34,7 @@ func slowAndFed(whom Target, sync time.Duration) Scenario {
 }
 
 func TestAgentsWithSlowDisksAndSteadyFeedsHaveTheirIntervalsSaved(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	play(t, slowAndFed(Agents(0, 1, 2, 3, 4, 5, 6), 3500*time.Millisecond), allSaved, savedWithin(time.Minute))
 }
@@ -50,6 +52,7 @@ func TestNoRegionWithASlowDiskAndASteadyFeedIsLeftOut(t *testing.T) {
 }
 
 func TestReplicasWithSlowDisksSaveTheirIntervalsUnderSteadyFeeds(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	play(t, slowAndFed(AllReplicas, 4*time.Second), allSaved, savedWithin(time.Minute))
 }

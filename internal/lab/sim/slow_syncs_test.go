@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -38,11 +39,13 @@ func playSlowSyncs(t *testing.T, whom Target, method string) {
 
 // A change of leader would only cost the agents another sync.
 func TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	playSlowSyncs(t, Agents(0, 1, 2, 3, 4, 5, 6), "")
 }
 
 func TestAPoolAllOfWhoseSyncsTakeSecondsSavesItsInterval(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	needsBids(t) // the next test has the other method
 	playSlowSyncs(t, Everyone, "")
@@ -58,6 +61,7 @@ func TestAPoolAllOfWhoseSyncsTakeSecondsSavesItsIntervalUnderADMM(t *testing.T) 
 
 // Too many regions are gone for any dispatch, so the verdict is the notice. That takes three syncs.
 func TestReplicasWhoseSyncsTakeSecondsGiveNoticeByTheDeadline(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, periodMs := range []int64{0, 60_000} {
 		at := Moment{Interval: 2, Message: "Update"}
@@ -73,6 +77,7 @@ func TestReplicasWhoseSyncsTakeSecondsGiveNoticeByTheDeadline(t *testing.T) {
 
 // One leader needs only four syncs to save an interval, so the deadline of a minute has room for them.
 func TestReplicasWhoseSyncsTakeSecondsSaveTheirIntervalByItsDeadline(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, each := range []time.Duration{time.Second, 4500 * time.Millisecond} {
 		s := inRing(3, Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: syncsTake(each)})

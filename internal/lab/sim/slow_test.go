@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -20,6 +21,7 @@ func longJobAt(at Moment, whom Target, window, each time.Duration) Fault {
 }
 
 func TestLeaderKeepsItsTurnHoweverItsLongSolveIsTimed(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const solve = 5 * time.Second
 		certified := Moment{Interval: 2, Message: "Certificate"}
@@ -45,6 +47,7 @@ func TestLeaderKeepsItsTurnHoweverItsLongSolveIsTimed(t *testing.T) {
 }
 
 func TestLeaderKeepsItsTurnWhileWitnessesMakeLongChecks(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, longJobAt(Moment{Interval: 2}, AllReplicas, 8*time.Second, 4500*time.Millisecond))
 		s.Settings.MinRounds = 3
@@ -81,6 +84,7 @@ func TestLeaderThatOnlyClaimsToBeAtWorkLosesItsTurn(t *testing.T) {
 
 // On a starved machine every replica falls silent now and then, so another leader does no better.
 func TestStarvedPoolStopsChangingItsLeader(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const every = 2500 * time.Millisecond
 	campaign(t, 4, func(seed uint64) Scenario {

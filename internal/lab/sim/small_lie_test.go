@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 )
 
 func TestALeaderThatLiesAboutAPairByAHairIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	wantNamedForRaisingFactors(t, 5e-7)
 }

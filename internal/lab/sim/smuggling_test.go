@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -110,6 +111,7 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 }
 
 func TestResultThatContradictsItsBoundaryCountsAsSilence(t *testing.T) {
+	longtest.Medium(t)
 	for _, harm := range []Harm{
 		altering("a boundary that its neighbours must decline", func(res *signed.Result) {
 			res.Boundary.Binding = append(res.Boundary.Binding, model.Constraint{})
@@ -152,6 +154,7 @@ func onlyAbsent(interval uint64, indices ...int) func(Scenario, *Result) error {
 
 // No header covers the stand-ins that auditors are sent.
 func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
+	longtest.Medium(t)
 	spoil := treachery("spoiled stand-in", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			if genuine, ok := p.Message.(*dispatch.AuditReply); ok && p.From == t.party {
@@ -172,6 +175,7 @@ func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
 // A leader and one agent put forward a dispatch that is wrong only where that
 // agent meets a neighbour. The neighbour declines it, and a quorum approves.
 func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.T) {
+	longtest.Medium(t)
 	trap := forgery("a dispatch to decline", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		if genuine.Draft == nil {
 			return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -76,6 +77,7 @@ func (p handPool) isReady(n *node) func() bool {
 
 // The old machine loses its power just as an interval opens. As many replicas as may be faulty help with nothing.
 func TestAStandbyTakesOverWithinThePatienceWhateverTheLiarsWithhold(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, faulty := range []int{0, replicas / 2} {
 			p := newStandbyPool(t, replicas)
@@ -115,6 +117,7 @@ func TestAStandbyDeclinesWhileAnyOneReplicaHearsASlowOldCopy(t *testing.T) {
 
 // The old copy reaches only one replica, and that is one which the new copy never has.
 func TestAnOldCopyThatComesBackStops(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		p := newStandbyPool(t, replicas)
 		n, other, far := p.agents[0], newStandby(), p.replicas[0].party
@@ -148,6 +151,7 @@ func TestAnOldCopyThatComesBackStops(t *testing.T) {
 
 // The liar has all the notes of an earlier move, a retired key, and the claim of a move that was given up.
 func TestALiarCannotStopAnHonestAgent(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		p := newStandbyPool(t, replicas)
 		n, liar, cut := p.agents[0], p.replicas[2].party, false
@@ -188,6 +192,7 @@ func TestALiarCannotStopAnHonestAgent(t *testing.T) {
 // This is TestSecondCopiesOfOverAThirdOfTheAgentsCanSaveASecondDispatch, with operators who use 'tieline takeover'.
 // Only the second side is played. The first saves interval 2, so this one must not.
 func TestStandbysThatTakeOverBehindAPartitionSaveNoSecondDispatch(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, oldIsOff := range []bool{false, true} {
 			t.Run(fmt.Sprint("the old copies are said to be off: ", oldIsOff), func(t *testing.T) {

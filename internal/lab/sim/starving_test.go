@@ -60,6 +60,7 @@ func metronome(period time.Duration) Harm {
 
 // The slow region is also paused for a while, which its whole allowance is enough for.
 func TestLeaderCannotSpendASlowRegionsAllowanceByStarvingIt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, periodMs := range []time.Duration{700, 1400} {
 		s := audited(3, 2, from2(0, Slow(Outbound, limits.SlowRegion)),
@@ -98,6 +99,7 @@ var autographHunter = treachery("has one agent sign without end", pool.ReplicaRo
 
 // After the first turn, an agent will sign any of the round numbers that earlier turns left unused.
 func TestLeaderCannotFillAnAgentsLineWithItsOwnSignatures(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 3,
 			Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, For: 100 * time.Millisecond, What: gone},
@@ -126,6 +128,7 @@ var archaeologist = puppetry("digs up a forgotten report", func(u *puppet) {
 
 // The witnesses miss the agent's answers for a moment, and so cannot count how many it has given.
 func TestLeaderCannotAskForAnAnswerThatAnAgentCanNoLongerGive(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: archaeologist},
 		Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0), For: 2500 * time.Millisecond, What: Cut(ToWitnesses)})
@@ -150,6 +153,7 @@ var waverer = treachery("spoils a seal, and then declines", pool.AgentRole, func
 
 // An audit takes a slow region two answers: its audit requests, and its share of the seal.
 func TestAgentCannotSpendASlowRegionsAllowanceOnAudits(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := inRing(replicas, from2(0, gone), from2(1, waverer), from2(4, Slow(Outbound, limits.SlowRegion)))
 		s.Regions, s.Data = 10, meshed(10)
@@ -188,6 +192,7 @@ var echoer = treachery("has an agent show headers without end", pool.ReplicaRole
 })
 
 func TestWitnessCannotFillALargeRegionsLineWithHeadersToShow(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := withLargeRegion(5, 1, Fault{At: Moment{Interval: 1}, Whom: Next(2), What: echoer})
 	t.Log(play(t, s.Plain(), allSaved, blamesNobody).Intervals[1].Took())

@@ -104,6 +104,7 @@ func TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo(t *testing.T) {
 // The leader hands over as it leaves the agent out, a moment before its successor would have. The successor
 // once made another dispatch with the agent, and waited again for its seal.
 func TestNextLeaderDoesNotWaitAgainForAnAgentThatWasJustLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	if *plainFlag {
 		t.Skip("the timing is that of bids")
 	}

@@ -16,6 +16,7 @@ import (
 // The skeleton of these ten regions is large for a pool of five replicas. Each agent is sent it once, and by each replica
 // in turn. After that, only one that has lost its disk is, and before the next interval opens.
 func TestALargeSkeletonIsSharedOutAndSentOnlyOnce(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	after := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 	s := audited(5, 2,

@@ -55,6 +55,7 @@ func TestSuspendedMachinesSealNothingLateAndRecoverByThemselves(t *testing.T) {
 
 // Nobody can tell this from a day's suspension, so nothing is sealed while it lasts.
 func TestALeapOfEveryClockThatLastsForPeriodsCostsOnlyThose(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 	unsure := Harm{"a leap of a day", func(w *world, n *node) func() {
@@ -77,6 +78,7 @@ func TestALeapOfEveryClockThatLastsForPeriodsCostsOnlyThose(t *testing.T) {
 
 // This pins a limit: see SECURITY.md. Until it is mended, this run is that of a suspension of ten minutes.
 func TestALeapOfEveryClockThatOutlastsItsProbationUsesUpOnlyItsOwnLength(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const by = 10 * time.Minute
 	p := newHandPool(t, 4)

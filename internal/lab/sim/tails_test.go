@@ -62,6 +62,7 @@ func TestLeaderThatCannotReachAQuorumSoonLosesItsTurn(t *testing.T) {
 // seal. It is waited for at no other step, and not even for the grace. Without bids, its
 // region takes a second answer to converge.
 func TestStragglerIsWaitedForThreeTimes(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const late = 500 * time.Millisecond
 		waits := 3 * late
@@ -73,6 +74,7 @@ func TestStragglerIsWaitedForThreeTimes(t *testing.T) {
 }
 
 func TestShareThatIsLateOnSomeLinksCostsNoGrace(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, way := range []Way{ToLeader, ToWitnesses} {
 			t.Run(string(way), func(t *testing.T) {

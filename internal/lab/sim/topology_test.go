@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -12,6 +13,7 @@ import (
 )
 
 func TestTopologyCrossesEachLinkOnceThoughLinksBreakAndReplicasRestart(t *testing.T) {
+	longtest.Medium(t)
 	type crossing struct {
 		from, to pool.Party
 		frame    string
@@ -40,6 +42,7 @@ func TestTopologyCrossesEachLinkOnceThoughLinksBreakAndReplicasRestart(t *testin
 }
 
 func TestReplicaBorrowsATopologyThatItsAgentSendsOnlyToOthers(t *testing.T) {
+	longtest.Medium(t)
 	for _, deaf := range []int{1, 2} {
 		selective := Harm{"keeps its topology from one replica", func(w *world, n *node) func() {
 			return w.hatch(func(p packet) []packet {
@@ -70,6 +73,7 @@ func slowLines(by time.Duration) Harm {
 }
 
 func TestLargeRegionIsNotAbsentWhileItsLinesAreOnTheirWay(t *testing.T) {
+	longtest.Medium(t)
 	// Six regions of 500 buses. The first one's lines take longer than the patience.
 	w := must(synth.Generate(synth.Options{Seed: 1, Regions: 6, Buses: 3000}))
 	s := audited(3, 1, Fault{At: Moment{Interval: 1}, Whom: Agents(0), What: slowLines(7 * time.Second)})

@@ -15,6 +15,7 @@ import (
 // The liar's frames are held up for about a second, so its turn ends for silence just as they arrive. Its successor
 // has then seen the true header of round 2, and the agents' shares of the false one are still on their way.
 func TestALieThatArrivesAsItsTurnEndsIsNamedBeforeTheNextRound(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for stall := 1020 * time.Millisecond; stall <= 1050*time.Millisecond; stall += 10 * time.Millisecond {
 		t.Run(fmt.Sprint(stall), func(t *testing.T) {

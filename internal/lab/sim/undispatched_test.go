@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -45,6 +46,7 @@ func TestAPoolGoesOnWithoutAGatewaysHolderThatEnrolledUnderFormat2(t *testing.T)
 }
 
 func TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := besideAnOutside(in(2, 4, Cut(Both)), in(3, 1, NewMarket(grid.DefaultMarket())))
 	s.FromFormat3, s.Intervals = true, 4
@@ -76,6 +78,7 @@ func TestANewcomerThatDraftsItsOwnAdmissionStopsNothing(t *testing.T) {
 
 // The two false loads add up to zero, which is all that is checked of the enrolment.
 func TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, falseMW := range []float64{0, 50000} {
 		s := aroundAnOutside(grid.DefaultMarket())

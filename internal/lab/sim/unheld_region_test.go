@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -18,6 +19,7 @@ func TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin(t *testing
 }
 
 func TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := chorded(grid.DefaultMarket(), nil, in(2, 2, Cut(Both)), in(5, 1, NewMarket(chordedMarkets()["N-1"])),
 		Fault{At: Moment{Interval: 3}, Whom: Replicas(1), What: onANewFolder},

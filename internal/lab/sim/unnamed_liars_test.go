@@ -60,6 +60,7 @@ var carriesNoDetours = treachery("carries no detours", pool.ReplicaRole, func(tr
 
 // The victim's links to the witnesses may be the only slow ones, so that the liar gets its answers first and passes them on.
 func TestALieToAStragglerIsProvedBeforeADispatchCoversIt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, way := range []Way{Outbound, Both, PastLeader} {
 		for _, replicas := range []int{3, 5} {
@@ -80,6 +81,7 @@ func TestALieToAStragglerIsProvedBeforeADispatchCoversIt(t *testing.T) {
 }
 
 func TestALieToAnAgentThatIsPausedUntilTheIntervalEndsIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual(lieToTheFirst, Fault{At: afterTheLie(0), Whom: Agents(0), For: 12 * time.Second, What: Pause})
 	s.Intervals, s.Settings.PeriodMs = 3, 40_000 // so that the run lasts until the lie has arrived
@@ -130,6 +132,7 @@ func TestAnAgentsProofOutlastsItsRestart(t *testing.T) {
 }
 
 func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := punctual(lieToTheFirst,
 		Fault{At: afterTheLie(0), Whom: Agents(0), For: 3 * time.Second, What: Cut(Outbound)},
@@ -141,6 +144,7 @@ func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T)
 
 // Only the witnesses are sent all of a round, so the proof must be made of what the agents hand back.
 func TestALieToAllIsNamedThoughEveryReplicaCrashesBeforeItIsChecked(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, round := range []uint64{1, 2} {
 		sent := Moment{Interval: 2, Message: "Round", Round: round, Delay: 50 * time.Millisecond}
@@ -153,6 +157,7 @@ func TestALieToAllIsNamedThoughEveryReplicaCrashesBeforeItIsChecked(t *testing.T
 }
 
 func TestALieToAllTheAgentsIsNamedThoughNoWitnessIsSentItsRound(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, final := range []bool{false, true} {
 		hiding := forgery("lies behind the witnesses' backs", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
@@ -180,6 +185,7 @@ func TestALieToAllTheAgentsIsNamedThoughNoWitnessIsSentItsRound(t *testing.T) {
 }
 
 func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, round := range []uint64{1, 2, finalRound} {
 		play(t, punctual(byLeader(round, OtherRounds)), allSaved, namesTheLiars)
@@ -187,6 +193,7 @@ func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
 }
 
 func TestALeaderThatMisstatesANamedContingencyIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, harm := range Misnamers {
 		play(t, withTowers(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
@@ -194,6 +201,7 @@ func TestALeaderThatMisstatesANamedContingencyIsNamed(t *testing.T) {
 }
 
 func TestALeaderThatPublishesFalseReservesIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, harm := range Mispublishers {
 		play(t, withReserves(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
@@ -229,6 +237,7 @@ func doubleReportAfter(delay time.Duration) Harm {
 }
 
 func TestASecondReportThatComesAfterItsIntervalIsSavedIsNamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Second} {
 		s := audited(3, 3, from2(1, doubleReportAfter(delay)))
@@ -240,6 +249,7 @@ func TestASecondReportThatComesAfterItsIntervalIsSavedIsNamed(t *testing.T) {
 }
 
 func TestAReplicaOnANewDiskLearnsWhoWasLiedTo(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := Calm(1)
 	s.Regions, s.Replicas, s.Intervals, s.Jitter = 6, 5, 3, 0

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -11,6 +12,7 @@ import (
 // An agent signs no dispatch that leaves a region out until it has sealed that, and the leader has vouched for it.
 // A liar that got no agent so far would test none of the signer's other rules.
 func TestLiarsGetAForgedDispatchSealedAndVouchedForWhileARegionIsAbsent(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	type copyOf struct {
 		agent  pool.Party

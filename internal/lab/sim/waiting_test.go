@@ -94,6 +94,7 @@ func TestAgentThatUsesEveryAllowanceLeavesTimeForADispatch(t *testing.T) {
 }
 
 func TestWaitingForSilentRegionsIsNoReasonToDisclose(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := hasty(0, Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Agents(0), What: gone},
 		Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), What: gone})
@@ -104,6 +105,7 @@ func TestWaitingForSilentRegionsIsNoReasonToDisclose(t *testing.T) {
 }
 
 func TestLeaderKeepsItsTurnWhileEveryReplicaWaitsForASeal(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	if turns := play(t, hasty(1, from2(0, Spoilers[0])), onlyAbsent(2, 0)).Intervals[2].Turns; turns > 0 {
 		t.Errorf("%d leaders were replaced, and each time the wait for the seal began again", turns)

@@ -63,6 +63,7 @@ func TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy(t *testing.T) {
 }
 
 func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s, openings := onTheClock(startsWithClockOff(46*time.Second), 40*time.Second), map[pool.Party]int{}
 	s.Intervals = 2
@@ -107,6 +108,7 @@ var limpet = treachery("clings to its turn", pool.ReplicaRole, func(t traitor) p
 
 // By one witness's clock the interval has not opened, and it takes that witness to end the turn.
 func TestLiarAndAClockThatIsBehindStopNoInterval(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := audited(3, 2, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Next(1), What: leap(-time.Minute)},
 		Fault{At: Moment{Interval: 2}, Whom: Leader, What: limpet})
@@ -124,6 +126,7 @@ func TestLiarAndALeapRefuseNoIntervalOnDemand(t *testing.T) {
 }
 
 func TestRegionWhoseClockIsSetRightASecondAfterTheOpeningIsInTheDispatch(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := onTheClock(startsWithClockOff(-30*time.Second), 75*time.Second) // it begins just over a second after the first opening
 	s.Intervals = 2

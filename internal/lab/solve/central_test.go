@@ -212,6 +212,7 @@ func disclosed(t testing.TB, data []*grid.Region, standIn *model.StandIn) (in []
 
 // With little time left, the region whose ratings bring the pairs is left out, and never one whose lines another overloads.
 func TestAFloodOfPairsCostsOnlyTheRegionThatBringsIt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w := generate(t, synth.Options{Seed: 2, Regions: 7, Buses: 700, Ramps: true, Secure: true})
 	for burden, leftOut := range map[string]bool{"ratings": true, "offers": false} {

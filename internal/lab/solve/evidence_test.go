@@ -14,6 +14,7 @@ import (
 
 // An accuser may name any two branches, and bring any angles.
 func TestNoEvidenceConvictsAnHonestLeaderOfAPair(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose[uint64](6, 40) {
 		for _, d := range []day{twinPool(seed), awkwardPool(seed)} {

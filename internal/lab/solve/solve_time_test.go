@@ -16,6 +16,7 @@ import (
 // A witness starts its own solve once the leader has been at work for a LongJob, and then checks the leader's. The
 // times are the meter's, which a replica with four cores keeps to. The intervals run into the tight hour.
 func TestTheSumAllowsForWestmarksCentralSolveUnderContingencies(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w := generate(t, synth.Options{Seed: 1, Intervals: 13, Market: true})
 	roster := &pool.Roster{Settings: pool.Settings{DeadlineMs: time.Minute.Milliseconds(), Market: w.Market},

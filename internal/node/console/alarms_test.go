@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -27,6 +28,7 @@ func (s *stage) ownPages(t *testing.T) (url string) {
 }
 
 func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
+	longtest.Medium(t)
 	b, s := newBrowser(t), newStage(t)
 	s.pool.SetMarket(pooltest.Market)
 	s.pool.SaveScarce()
@@ -98,6 +100,7 @@ func TestAConsoleThatOpensCutOffHasTheAlarmsOfItsOwnTimeOnly(t *testing.T) {
 }
 
 func TestEachProvenLieIsAnAlarmUntilAcknowledged(t *testing.T) {
+	longtest.Medium(t)
 	b, s := newBrowser(t), newStage(t)
 	b.open(s.url)
 	for i, proof := range []*signed.Proof{s.pool.Equivocation(), s.pool.DoubleReport()} {

@@ -13,6 +13,7 @@ import (
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/drill"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -56,6 +57,7 @@ func startPool(t *testing.T, binary string) (url, ownURL string, stop func()) {
 }
 
 func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
+	longtest.Medium(t)
 	b, dir := newBrowser(t), t.TempDir()
 	binary := childtest.Build(t)
 	url, ownURL, stop := startPool(t, binary)

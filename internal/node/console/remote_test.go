@@ -15,6 +15,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/rights"
@@ -23,6 +24,7 @@ import (
 
 // Whichever replica is asked first for an earlier interval answers with a genuine document of another, or else alters it.
 func TestNoOldOrAlteredDocumentStandsInForAnEarlierInterval(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	p, sites := apitest.NewSites(t, stagedRegions, func(id int, r *apitest.Replica) http.Handler {
 		honest := replicaAPI(id, r)
@@ -99,6 +101,7 @@ func guardedPool(t *testing.T) (p *pooltest.Pool, servers map[int]*httptest.Serv
 func tokenOf(replica int) string { return fmt.Sprint("token-of-replica-", replica) }
 
 func TestTheVerifiedConsoleReadsThroughTLSAndTokensOrSaysWhyNot(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	p, servers := guardedPool(t)
 	trusting := servers[1].Client() // they have one certificate
@@ -120,6 +123,7 @@ func TestTheVerifiedConsoleReadsThroughTLSAndTokensOrSaysWhyNot(t *testing.T) {
 }
 
 func TestAReplicasOwnPagesWorkBehindTLSWithATokenAsThePassword(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	p, servers := guardedPool(t)
 	key := sha256.Sum256(servers[2].Certificate().RawSubjectPublicKeyInfo)

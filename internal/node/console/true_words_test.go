@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -38,6 +39,7 @@ func TestAnIntervalUnderANoticeIsShownAsRefused(t *testing.T) {
 }
 
 func TestWrongClocksAreNamed(t *testing.T) {
+	longtest.Medium(t)
 	b, s := newBrowser(t), newStage(t)
 	s.Change(func(*apitest.State) {
 		for i, aheadMs := range []int64{31_000, 0, 31_000, -2_500, 0, 0, 0, 0} {
@@ -49,6 +51,7 @@ func TestWrongClocksAreNamed(t *testing.T) {
 }
 
 func TestTheHistoryOfWhatDoesNotExistIsAnError(t *testing.T) {
+	longtest.Medium(t)
 	b, s := newBrowser(t), newStage(t)
 	s.pool.Save()
 	s.show(1)
@@ -64,6 +67,7 @@ func TestTheHistoryOfWhatDoesNotExistIsAnError(t *testing.T) {
 }
 
 func TestTheVerifiedConsoleShowsANoticeAndCountsTheLastReplicaAsUp(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	p, sites := apitest.NewSites(t, stagedRegions, replicaAPI)
 	p.Save()
@@ -80,6 +84,7 @@ func TestTheVerifiedConsoleShowsANoticeAndCountsTheLastReplicaAsUp(t *testing.T)
 }
 
 func TestPricesAndContingenciesAreShownWithTheirCaveats(t *testing.T) {
+	longtest.Medium(t)
 	b, s := newBrowser(t), stageOf(t, pooltest.New(stagedRegions, 5).InFormat(3))
 	s.pool.Save()
 	parts := s.pool.SaveWithStatuses().Parts

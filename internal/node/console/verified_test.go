@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/mirror"
 	"tieline.dev/tieline/internal/power/grid"
@@ -131,6 +132,7 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 // A browser runs out of stack on the first of these accounts, and out of time on the second. Either
 // would leave old prices on a page that calls itself live.
 func TestNoReplicasAccountFreezesTheVerifiedConsole(t *testing.T) {
+	longtest.Medium(t)
 	for _, list := range []string{"progress", "left_out"} {
 		t.Run(list, func(t *testing.T) {
 			b := newBrowser(t)

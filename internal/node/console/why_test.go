@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -64,6 +65,7 @@ func (b *browser) addsUp() {
 }
 
 func TestABusPageSplitsItsPriceAsAMajorityOfReplicasDo(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	var lies [4]atomic.Bool // each replica's is another
 	p, sites := congestedSites(t, func(id int, r *apitest.Replica) http.Handler {
@@ -91,6 +93,7 @@ func TestABusPageSplitsItsPriceAsAMajorityOfReplicasDo(t *testing.T) {
 }
 
 func TestAnEarlierIntervalOfABusHasAnAddressOfItsOwn(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	p, sites := congestedSites(t, replicaAPI)
 	first := p.Open().Save()
@@ -124,6 +127,7 @@ func TestAnEarlierIntervalOfABusHasAnAddressOfItsOwn(t *testing.T) {
 }
 
 func TestAWholeGridWithLossesIsNotSaidToBeInPieces(t *testing.T) {
+	longtest.Medium(t)
 	b := newBrowser(t)
 	p, sites := congestedSites(t, replicaAPI)
 	p.AddLosses()

@@ -43,6 +43,7 @@ func liveHeap() float64 {
 
 // The liar says that its disk is empty, again and again, and acknowledges what it has not been sent.
 func TestHistoryIsNotResentWithoutLimit(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		t.Parallel()
@@ -75,6 +76,7 @@ func TestHistoryIsNotResentWithoutLimit(t *testing.T) {
 
 // The liar asks for a repair of every record, and reads slowly.
 func TestHistoryRepairsAreNotQueuedWithoutLimit(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		y := newYard(t, longHistory[replicas](), all, all, all)
 		y.hosts[1].rate = megabit
@@ -92,6 +94,7 @@ func TestHistoryRepairsAreNotQueuedWithoutLimit(t *testing.T) {
 // A check takes long, and meanwhile the liar sends more to a replica that lacks nothing. Its batches
 // are of 11 MB, or as large as a batch may be, and their zeros take many times that in memory.
 func TestHistoryThatWaitsForItsCheckTakesLittleMemory(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		p := pooltest.NewWithReplicas(replicas, 4, 2000)
 		p.Save()
@@ -132,6 +135,7 @@ func TestHistoryThatWaitsForItsCheckTakesLittleMemory(t *testing.T) {
 
 // Decoding promises 64 MB and three times the frame. One byte of a bitmap is eight regions.
 func TestHistoryDecodesWithinItsRoom(t *testing.T) {
+	longtest.Medium(t)
 	p := pooltest.New(4, 2)
 	record := &machine.Record{Outcome: *p.NextDispatch()}
 	for region := range pool.MaxAgents {
@@ -150,6 +154,7 @@ func TestHistoryDecodesWithinItsRoom(t *testing.T) {
 
 // No replica lies. One is away, one is behind, and the third has a damaged record.
 func TestHistoryThatCannotBeUsedIsNotSentForEver(t *testing.T) {
+	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		y := newYard(t, longHistory[replicas](), -1, all, 1)
 		y.damage(2, 100)
@@ -218,6 +223,7 @@ func (y *yard) offering(liar, count int, period time.Duration, alter func(*machi
 
 // No client can read the dispatch in force from a replica whose note says 2^64-1 rounds.
 func TestHistoryDoesNotKeepALiarsNotes(t *testing.T) {
+	longtest.Medium(t)
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
 		y := newYard(t, longHistory[replicas](), all, all, all-100)
 		y.offering(liar, 45, 50*time.Millisecond, func(r *machine.Record) { r.Rounds = math.MaxUint64 })
@@ -255,6 +261,7 @@ func TestHistoryDoesNotLoseAProof(t *testing.T) {
 
 // The liar supplies the last of the history in one generous batch, and then sends forgeries for ever.
 func TestHistoryIsNotCheckedWithoutEnd(t *testing.T) {
+	longtest.Medium(t)
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
 		y := newYard(t, longHistory[replicas](), all, all, all-50)
 		y.offering(liar, 50, 50*time.Millisecond, func(*machine.Record) {})
@@ -314,6 +321,7 @@ func TestHistoryCannotHaveAVastRecordPlanted(t *testing.T) {
 // The liar's answer has proofs with more zeros than wire.Decode has room for. If the ledger held
 // an intact record that cannot be read, it would never take another repair.
 func TestHistoryCannotHaveAnUnreadableRecordPlanted(t *testing.T) {
+	longtest.Medium(t)
 	for _, replicas := range []int{3, 5} {
 		p := pooltest.NewWithReplicas(replicas, 4, 2)
 		p.Save()

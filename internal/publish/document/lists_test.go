@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 )
@@ -91,6 +92,7 @@ func TestListsAreSortedByIDAndThenByRegion(t *testing.T) {
 // The mutants of TestNoValueCanBeChangedAddedOrDropped are reformatted, and so
 // miss the short cut. These keep the layout, and some are not JSON at all.
 func TestTheShortCutForgivesNothing(t *testing.T) {
+	longtest.Medium(t)
 	p := pooltest.New(2, 2)
 	doc := must(WriteOutcome(p.Pool, p.Save()))
 	for i := bytes.Index(doc, []byte(`"absent"`)); i < bytes.Index(doc, []byte(`"pool"`)); i++ {

@@ -9,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -117,6 +118,7 @@ const (
 // with a proof of infeasibility that names that region alone. No other region
 // is left out, and the next interval is right too.
 func TestNoRegionCanHoldUpAnInterval(t *testing.T) {
+	longtest.Medium(t)
 	all, trials := attackers(), attacks(t)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		t.Run(name, func(t *testing.T) {

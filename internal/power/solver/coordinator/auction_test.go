@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
@@ -42,6 +43,7 @@ func crowdedRounds(t *testing.T) (*testPool, [][]model.Input) {
 }
 
 func TestACrowdedAuctionGivesTheSameBytesOnAnyNumberOfCores(t *testing.T) {
+	longtest.Medium(t)
 	p, rounds := crowdedRounds(t)
 	solve := func(cores int) []byte {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
@@ -58,6 +60,7 @@ func TestACrowdedAuctionGivesTheSameBytesOnAnyNumberOfCores(t *testing.T) {
 
 // The work may run out in an easier market, or while a sprint has not looked at most offers.
 func TestACrowdedAuctionStopsAtItsBudgetAndIssuesNothingWrong(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p, rounds := crowdedRounds(t)
 	for budget, cleared := int64(1e6), false; !cleared; budget += budget / 4 {

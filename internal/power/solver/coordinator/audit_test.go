@@ -79,6 +79,7 @@ func TestAuditHostileReportNeverFramesTheLeader(t *testing.T) {
 // How far can every price be raised, with outputs unchanged, before some region
 // will not sign? That is what the tolerance leaves to compromised replicas.
 func TestAuditWhatTheToleranceIsWorth(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := synthetic(t, 9000, 40, 1).Regions(1)
 	iv := newTestPool().solve(t, data)

@@ -36,6 +36,7 @@ func (iv *interval) allBid() bool {
 }
 
 func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p, w := biddingPool(t), synthetic(t, 2000, 40, 8)
 	if iv := p.solve(t, w.Regions(1)); iv.round > model.ColdSteps+4 || iv.disclosed() {
@@ -61,6 +62,7 @@ func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
 
 // Flat offers in whole steps make many ties, and leave the auction's matrix singular.
 func TestBidsClearOnAwkwardGridsAsOffersChange(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose(180, 900) {
 		p, random := biddingPool(t), rand.New(rand.NewPCG(uint64(seed), 9))

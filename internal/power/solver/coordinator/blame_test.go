@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -59,6 +60,7 @@ func joinTies(data []*grid.Region) {
 // The proof comes from the rounds for one half of the seeds, and from a central
 // solve for the other.
 func TestARefusalNamesTheRegionThatChangedAndNoOther(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, spoil := range spoilings {
 		refused := 0

@@ -1,9 +1,14 @@
 package coordinator
 
-import "testing"
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+)
 
 // Line 5 is at its price cap after an outage with a factor of 90,000, which makes prices of 10⁸.
 func TestALineAtItsCapAfterAMagnifiedOutageIsPricedToTheCent(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p := newTestPool().centrally()
 	for _, absent := range []map[int]bool{nil, {1: true}, {2: true}, {1: true, 2: true}} {

@@ -44,6 +44,7 @@ func rewireAsCascade(r *grid.Region, most int) (plants int) {
 }
 
 func TestPairsThatComeIntoViewOneByOneCannotFailTheCentralSolve(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	cascadeOnWestmark(t, "honest")
 }

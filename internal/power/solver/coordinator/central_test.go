@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -24,6 +25,7 @@ func overduePool() *testPool {
 // Each grid is solved whole, then with a region absent, and then with ever
 // closer guesses at the most load that it can carry.
 func TestACentralSolveIsRightInTwoRounds(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range 5 * *Grids {
 		p := overduePool()
@@ -85,6 +87,7 @@ func TestALeaderCannotAskForDataWithoutCause(t *testing.T) {
 // A leader alters one number of a schedule, by anything from a last digit up.
 // Whatever a witness accepts, every region must be able to sign.
 func TestNoScheduleThatWitnessesAcceptIsDeclined(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	verdicts := map[check.Verdict]int{}
 	for seed := range 2 * *Grids {
@@ -158,6 +161,7 @@ func garble(r *grid.Region, random *rand.Rand) {
 // A region can choose its figures to break the solver. It is then left out, or
 // the interval is proven infeasible. No other region suffers.
 func TestWildFiguresCostOnlyTheirOwnRegion(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	ends := map[string]int{}
 	seeds := []int{401, 2528} // an island that is out by under a watt, and a capacitor that cancels the line beside it

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -51,6 +52,7 @@ var lies = map[string]func(s *model.Slice) bool{
 }
 
 func TestEveryLieContradictsTheReportsInEveryRound(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range 60 {
 		p := newTestPool()
@@ -114,6 +116,7 @@ func TestRoundingNeverCondemnsAnHonestLeader(t *testing.T) {
 // A valid report may hold any numbers at all. The solver must then return an
 // update that follows, or an error that names someone.
 func TestHostileReportsNeverGetALeaderBlamed(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(2, 2))
 	wild := func(list []float64, digits float64) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
@@ -634,6 +635,7 @@ func TestSurveyOfALeadersChoice(t *testing.T) {
 }
 
 func TestLeaderHasNoChoiceOfPricesInPoolsOfRoundNumbers(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	if !usualMethod.Bids {
 		t.Skip("it is about bids")
@@ -650,6 +652,7 @@ func TestLeaderHasNoChoiceOfPricesInPoolsOfRoundNumbers(t *testing.T) {
 }
 
 func TestLeaderHasNoChoiceOfPricesInACloseCall(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	var s choices
 	for seed := range uint64(40) {

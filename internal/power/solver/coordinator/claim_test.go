@@ -172,6 +172,7 @@ func (c *closed) floats() (all []*float64) {
 // tight as they may be. Its neighbours must still sign, and the next interval
 // must be feasible without it if nothing else has changed.
 func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	passed := 0
 	for seed := range 120 {
@@ -226,6 +227,7 @@ func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
 // that a region accepts. The region either says that it has not converged, or shows
 // a claim that nobody can hold against it. It then approves whatever witnesses pass.
 func TestNoSliceMakesAnHonestRegionLookGuilty(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	claims, withdrawn := 0, 0
 	for seed := range 150 {
@@ -291,6 +293,7 @@ func playHard(t *testing.T, p *testPool, seed uint64, intervals int, regions fun
 // The test pool puts every answer through the replicas' checks. Here a region's
 // check of its own claim must cost next to no rounds, either.
 func TestHonestRegionsRaiseNoAlarm(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	seeds, claims, withdrawn := longtest.Choose(50, 150), 0, 0
 	if os.Getenv("TIELINE_WORKLOADS") != "" {

@@ -56,6 +56,7 @@ func ordinaryLossyMarket(seed uint64, interval int, named bool) []*grid.Region {
 }
 
 func TestRoundsAndTheCentralSolveAgreeWithLinksLossesAndNamedContingencies(t *testing.T) {
+	longtest.Medium(t)
 	for seed := range uint64(longtest.Choose(8, 200)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -89,6 +90,7 @@ func withSteepLosses(r *grid.Region, seed uint64) {
 }
 
 func TestSteepLossesLeaveOutNoOtherRegion(t *testing.T) {
+	longtest.Medium(t)
 	for seed, named := range map[uint64]bool{60: true, 700: true, 833: false} {
 		for _, p := range []*testPool{reservingPool(), reservingPool().centrally()} {
 			p.solve(t, ordinaryLossyMarket(seed, 0, named))

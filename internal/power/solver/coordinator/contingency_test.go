@@ -91,6 +91,7 @@ func (iv *interval) judgeOutages(judged []*grid.Region) error {
 }
 
 func TestRandomMarketsSurviveEachOutage(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	seeds, priced := longtest.Choose[uint64](40, 400), 0
 	for seed := range seeds {
@@ -160,6 +161,7 @@ func TestALimitThatGivesWayProvesNothing(t *testing.T) {
 }
 
 func TestALineMayHaveAnyNumberOfPricedPairs(t *testing.T) {
+	longtest.Medium(t)
 	const plants = 40
 	for layout, regionOf := range []func(int) int{func(int) int { return 1 }, func(plant int) int { return 1 + plant%3 }, func(plant int) int { return 2 + plant }} {
 		for _, priceCap := range []float64{0, 5000} {
@@ -185,6 +187,7 @@ func TestALineMayHaveAnyNumberOfPricedPairs(t *testing.T) {
 // The loss of line 6 leaves a capacitor all but cancelling a ring, which has ties in it or lies inside one region. Switching
 // takes the pool from a factor at which pairs bind to one at which that outage is unchecked but still guarded against, then to one at which it is not, and back.
 func TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted(t *testing.T) {
+	longtest.Medium(t)
 	for name, regionOf := range map[string]map[int]int{"ties": {1: 1, 2: 2, 3: 2, 4: 1, 5: 2}, "lines": {1: 1, 2: 1, 3: 1, 4: 1, 5: 2}} {
 		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
 			for _, factor := range []float64{900, 1100, 900, 9000, 11000, 9000, 2e4, 9e4, 11e4, 9e4, 2e5, 1e7, 1e12, 900} {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -143,6 +144,7 @@ func TestARegionCannotHaveMoreCurtailedByUnderstatingWhatItCanTake(t *testing.T)
 
 // A third of the regions go dark. Half their ties trip, and the others' loads change at random.
 func TestNoAbsenceHasAnIntervalRefused(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	curtailed := 0
 	for seed := range *markets {
@@ -189,6 +191,7 @@ func TestNoAbsenceHasAnIntervalRefused(t *testing.T) {
 
 // Nobody can be left out for what a stand-in says, so whatever a region gets saved must be harmless.
 func TestWildFiguresLeaveNoStandInThatStopsAMarket(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	seeds := []int{600} // in which a copy starts afresh during the central solve
 	for seed := range *markets {

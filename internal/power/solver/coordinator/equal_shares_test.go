@@ -77,6 +77,7 @@ func tiedMesh(seed uint64, buses int, leastPU float64) (data []*grid.Region, wan
 }
 
 func TestEqualOffersBehindADearLimitRunAtEqualShares(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for buses, pools := range map[int]uint64{4: 40, 30: 20, 300: 5} {
 		for seed := range pools * longtest.Choose[uint64](1, 5) {
@@ -162,6 +163,7 @@ func TestReplicasThatAllLieCannotChooseByWayOfAnUntiltedTakeBack(t *testing.T) {
 
 // The lost branch is 20,000 times as stiff as the way round it, which magnifies the rounding of its factor as much.
 func TestTheFactorOfAVeryShortLineMovesNothingAmongEqualOffers(t *testing.T) {
+	longtest.Medium(t)
 	wantOutputs(t, tiedTriangle(func(s *sketch) { s.branches[1].ReactancePU = 2e-5 }), map[int]float64{1: 100, 2: 100})
 	for name, shorten := range map[string]func(s *sketch, pu float64){
 		"a lost tie":  func(s *sketch, pu float64) { s.branches[1].ReactancePU = pu },

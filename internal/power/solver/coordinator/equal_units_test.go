@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -67,6 +68,7 @@ func nearlyWholeRateMW(gain float64, units int) float64 {
 }
 
 func TestTheRoundingOfEqualUnitsThatAreMilliwattsFromAWholeWattBreaksNoPair(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const gain, units = 431, 4000
 	rateMW := nearlyWholeRateMW(gain, units)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -11,6 +12,7 @@ import (
 
 // The absent region's lines all have next to no emergency rating, and bring two pairs each.
 func TestEveryPairOfAnAbsurdRegionIsPriced(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	b := heldWithTinyRatings(t, newTestPool().centrally())
 	if len(b.Pairs()) < heldPairs/2 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -57,6 +58,7 @@ func TestBidsThatNeverConvergeGiveWayToACentralSolve(t *testing.T) {
 }
 
 func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	gaveWay := 0
 	for seed := range 40 {
@@ -100,6 +102,7 @@ func TestADMMRoundsThatDoNotConvergeGiveWayToBids(t *testing.T) {
 // Rounds that only repeat a converged one do not count on the clock.
 // A pool of ADMM rounds starts with those, and ends with bids.
 func TestAPoolOfADMMRoundsCanBeHeldTo200Rounds(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
 	p.method, p.minRounds = admm, 200

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
@@ -34,6 +35,7 @@ func (r misled) Step(round, basedOn uint64, slice *model.Slice) (*model.Report, 
 }
 
 func TestALieThatAForkHasTakenChangesNoRoundOfAMarket(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w, err := synth.Generate(synth.Options{Buses: 400, Regions: 4, Intervals: 3, Seed: 1, Market: true, Losses: true, Reserves: true, Towers: 4})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
@@ -37,6 +38,7 @@ func answers(t *testing.T, answerBytes int, do func(earlier, answer *model.Repor
 }
 
 func TestNoAnswerIsLargerThanTheRegionsLineCarries(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	sent := func(answerBytes int) (most int) {
 		answers(t, answerBytes, func(earlier, answer *model.Report) {

@@ -37,6 +37,7 @@ func underEveryOutage(data []*grid.Region) []*grid.Region {
 
 // The factor magnifies the last digits of the pair's shadow price. The exact checks must not take that for a wrong price.
 func TestAPairWithAFactorOfThousandsLeavesNoRegionOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for step := range 60 {
 		if iv, err := newTestPool().centrally().play(nearlySingular(-0.1712705+5e-8*float64(step), 4.639)); iv.results == nil {
@@ -107,6 +108,7 @@ func TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst(t *testing.T) {
 
 // Such an outage counts as unchecked, and yet each of these dispatches must be right, with its pairs.
 func TestOutagesWithFactorsOfUpToAHundredThousandAreGuardedAgainstOnTunedGrids(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	played := 0
 	for seed := range longtest.Choose[uint64](60, 230) {
@@ -128,6 +130,7 @@ func TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut(t *testing.T) {
 
 // Here that factor is from 1,250 to 8,300. The outage is published as unchecked, so guarding against it must not cost the region its place.
 func TestRoundedOutputsBesideAnUncheckedOutageLeaveNoRegionOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, capacitorPU := range []float64{-1.04996, -1.049988, -1.049994} {
 		playBesideCapacitor(t, capacitorPU)

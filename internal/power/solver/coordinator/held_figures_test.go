@@ -27,6 +27,7 @@ func wholeMarket(seed uint64, interval int) []*grid.Region {
 // Each region is held at the very boundary values that it signed. Its ends then leave the sums of losses,
 // so its prices may differ by their loss parts, and by nothing else.
 func TestAHeldRegionHasTheFiguresThatItHadWhilePresent(t *testing.T) {
+	longtest.Medium(t)
 	for seed := range longtest.Choose[uint64](16, 200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -13,6 +14,7 @@ import (
 
 // The time limits allow a central solve what the whole grid takes, and a large region could force one and then drop out.
 func TestACentralSolveTakesNoLongerWithALargeRegionHeld(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w, err := synth.Generate(synth.Options{Seed: 2, Regions: 10, Buses: 4500, Intervals: 2})
 	if err != nil {
@@ -42,6 +44,7 @@ func withSlippingLoops(f *model.Frozen, share float64, rating model.Rating) {
 }
 
 func TestALargeHeldRegionWhoseSheetSlipsFromItsNetworkIsSolvedInOneTry(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w, err := synth.Generate(synth.Options{Seed: 2, Regions: 10, Buses: 2500, Intervals: 1})
 	if err != nil {
@@ -81,6 +84,7 @@ func TestALargeHeldRegionWhoseSheetSlipsFromItsNetworkIsSolvedInOneTry(t *testin
 
 // The last of 32 digits of a price pulls hard across a closed breaker. At the boundary that must not count as a slip.
 func TestALargeHeldRegionWithClosedBreakersAtItsBoundaryIsSolved(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w, err := synth.Generate(synth.Options{Seed: 2, Regions: 10, Buses: 2500, Intervals: 1})
 	if err != nil {

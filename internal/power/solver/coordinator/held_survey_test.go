@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -13,6 +14,7 @@ import (
 // A region of 1,600 lines is held, and the loss of its last line is the one that limits the flow through it.
 // Its closed breakers make it slow to survey.
 func TestAnAuditorSurveysALargeHeldRegionInStepsAndKeepsLittle(t *testing.T) {
+	longtest.Medium(t)
 	const lines, breakers = 1600, 300
 	regions := func(loadMW float64) []*grid.Region {
 		data := throughFlow(lines, 4, loadMW)

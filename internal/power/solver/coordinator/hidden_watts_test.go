@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -146,6 +147,7 @@ func TestReplicasThatAllLieCannotChooseAmongEqualOffersBesideACapacitor(t *testi
 
 // Each of sixteen regions has its load between a line and a capacitor. The replicas add a sixteenth of the island's watts to each.
 func TestReplicasThatAllLieCannotSpreadAnIslandsImbalanceOverManyRegionsWithCapacitors(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const regions, hub = 16, 17
 	data := func() []*grid.Region {

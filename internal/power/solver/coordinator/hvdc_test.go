@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -300,6 +301,7 @@ func archipelago(seed, interval uint64) (data []*grid.Region) {
 
 // Every region checks the proof that the curtailment is the least, and each solver is held to the other's prices.
 func TestRandomIslandsAreCurtailedByTheLeast(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range uint64(*markets) {
 		var prices []map[int]float64
@@ -470,6 +472,7 @@ func addRandomLinks(data []*grid.Region, seed, interval uint64) []*grid.Region {
 // The ends differ, and in the second interval some regions are absent and their ties trip. The independent check would take a
 // link for a load, and so give its buses other bounds. The two solvers share no arithmetic, so each is held to the other.
 func TestRoundsAndTheCentralSolveAgreeOnLinksWhateverTheirEndsSay(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 seeds:
 	for seed := range uint64(*markets) {

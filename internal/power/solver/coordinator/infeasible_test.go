@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -64,6 +65,7 @@ func TestAnIslandWithNoGeneratorIsRefused(t *testing.T) {
 // A bisection walks up to the edge of feasibility from both sides. Every step
 // must end in a right answer or in a proof, also with a straggler.
 func TestTheEdgeOfFeasibilityLeavesNoDoubt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range 40 {
 		p := newTestPool()

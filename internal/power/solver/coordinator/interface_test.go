@@ -20,6 +20,7 @@ import (
 )
 
 func TestRandomInterfacesBindAndGiveWay(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	seeds, priced, over := longtest.Choose[uint64](60, 600), 0, 0
 	for seed := range seeds {

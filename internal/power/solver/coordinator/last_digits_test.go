@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"testing"
+
+	"tieline.dev/tieline/internal/lab/longtest"
 )
 
 // Region 4's outage magnifies thousands of times. Whether a clearing is then exact to its last digits turns on the pairs that it holds,
 // and the witness holds others than the leader. That is a matter of luck, so several loads are tried.
 func TestAWitnessGrantsTheCentralSolveToALeaderThatMissedOnlyItsLastDigits(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const seed, absent = 2116, 4
 	for step := range 10 {
@@ -30,6 +33,7 @@ func TestAWitnessGrantsTheCentralSolveToALeaderThatMissedOnlyItsLastDigits(t *te
 
 // In each of these grids a leader's clearing misses, and a witness's does not, under one method or the other.
 func TestAWitnessGrantsTheCentralSolveWhereAPricedPairMagnifiesRounding(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, seed := range []uint64{507, 514, 906, 1686, 2116, 3063, 3839, 4571, 4716} {
 		p, data := newTestPool(), tunedGrid(seed, 1e-5, true)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -59,6 +60,7 @@ func (f feeder) solve(t *testing.T, p *testPool, number int, mwPerRad float64, c
 // The feeder is a neighbour's line, a tie, a line of the absent region, or one of a second absent region. The loop
 // closes after an interval of absence, opens and closes again, and gives the outage a small factor or a large one.
 func TestAPricedPairThatGainsAFactorIsKeptWhoeverOwnsItsBranch(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, c := range []struct {
 		feeder

@@ -1,10 +1,15 @@
 package coordinator
 
-import "testing"
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+)
 
 // This is TestHeldOutputsThatPinALineAreNotRefused with thirty turns for its seven. Nothing changes
 // from one interval to the next but who is absent, so the last dispatch is always still there to be had.
 func TestHeldOutputsThatPinALineAreNotRefusedAfterALongChainOfAbsences(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, seed := range []int{13, 53, 54, 59} { // of the first 60
 		p, data := newTestPool(), awkward(seed)

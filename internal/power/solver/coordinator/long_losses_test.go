@@ -3,11 +3,13 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // Prices of about 10¹⁰ and of both signs have an ordinary mean, at which the losses are bought.
 func TestTheRoundingOfAMeanOfLongPricesFloodsNobody(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := withLosses(besideATuner(), func(r *grid.Region) {
 		for i := range r.Lines {

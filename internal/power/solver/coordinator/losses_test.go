@@ -91,6 +91,7 @@ func TestRandomRegionsAreHeldInALossyPool(t *testing.T) {
 
 // Many of these ties split an island, or leave a piece with no weight.
 func TestLossesAreAlikeWhetherOneEndOpensATieOrBothDo(t *testing.T) {
+	longtest.Medium(t)
 	for seed := range uint64(longtest.Choose(24, 400)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

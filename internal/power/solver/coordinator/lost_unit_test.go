@@ -31,6 +31,7 @@ func losing(data []*grid.Region, named []grid.NamedContingency) []*grid.Region {
 func stations() []*grid.Region { return priced(losing(gridtest.Stations(200))) }
 
 func TestRandomMarketsSurviveTheLossOfUnits(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	seeds, apart := longtest.Choose[uint64](30, 300), 0
 	for seed := range seeds {

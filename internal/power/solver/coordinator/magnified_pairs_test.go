@@ -79,6 +79,7 @@ func besideARow(factor float64, stuck bool) []*grid.Region {
 
 // What is left of the prices of the row's 599 lines that are all but full, times the factor, once failed the exact checks.
 func TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, factor := range longtest.Choose([]float64{90_000}, []float64{300, 9000, 90_000}) {
 		priceWhoeverIsAbsent(t, factor, false)
@@ -86,6 +87,7 @@ func TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve(t *testing.T
 }
 
 func TestAMagnifiedOutageWhosePricesAreLongStallsNoCentralSolve(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, factor := range longtest.Choose([]float64{90_000}, []float64{900, 9000, 90_000}) {
 		priceWhoeverIsAbsent(t, factor, true)
@@ -94,6 +96,7 @@ func TestAMagnifiedOutageWhosePricesAreLongStallsNoCentralSolve(t *testing.T) {
 
 // The loop is inside region 2, and leaves its equivalent as it was. Its factor is one at which an outage counts as checked.
 func TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsPricedToo(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := underPenalties(ring())
 	for _, r := range data {
@@ -233,6 +236,7 @@ func besideATuner() []*grid.Region {
 }
 
 func TestOneRegionCannotHaveAPlainNeighboursLinesFlooded(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	newTestPool().centrally().wantEveryPairPriced(t, besideATuner())
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -78,6 +79,7 @@ func opened(t *testing.T, data []*grid.Region) (regions []*region.Region, in []m
 
 // No one of these figures is unusual, but together they make hundreds of limits bind. Nobody may be left out for that.
 func TestARegionThatFillsHundredsOfLinesCostsNobodyItsPlace(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for name, fill := range map[string]func(*grid.Region){
 		"its own": func(r *grid.Region) {
@@ -142,6 +144,7 @@ func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
 
 // An absent region cannot be left out, so the time must not depend on what it has left behind.
 func TestAStandInWithEveryLineFullIsSolvedInTheUsualTime(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	var worked []time.Duration
 	for _, burden := range []string{"honest", "ratings"} {

@@ -20,6 +20,7 @@ func countOf(iv *interval) (sum contingency.Count) {
 
 // The independent check opens the branches of each contingency, and solves what is left.
 func TestNamedContingenciesThatOpenBreakersAreGuardedAgainst(t *testing.T) {
+	longtest.Medium(t)
 	for _, reactancePU := range []float64{1e-6, 1e-10, 1e-13, 0} {
 		t.Run(fmt.Sprint(reactancePU), func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,7 @@ func withNamed(data []*grid.Region, seed uint64) []*grid.Region {
 }
 
 func TestRandomMarketsSurviveTheLossOfSeveralBranches(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	seeds, priced := longtest.Choose[uint64](30, 400), 0
 	for seed := range seeds {

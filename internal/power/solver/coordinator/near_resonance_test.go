@@ -13,6 +13,7 @@ import (
 )
 
 func TestALongPriceIsRightToTheCent(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := besideATuner()
 	capacitor := &data[0].Lines[0]
@@ -37,6 +38,7 @@ func fallUnder(t *testing.T, lost grid.NamedContingency, change func(r *grid.Reg
 }
 
 func TestALongPriceOfANamedContingencyIsRightToTheCent(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	got, want := fallUnder(t, grid.NamedContingency{}, func(*grid.Region) {})
 	wantNear(t, "the fall in price", got, want, 0.01)
@@ -105,6 +107,7 @@ func roundedRow(lines int, factor float64) []*grid.Region {
 }
 
 func TestAnEquivalentOfManyLinesLeavesNoRegionOutBesideALargeFactor(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, lines := range []int{200, 2000} {
 		for _, factor := range []float64{100, 1000} {

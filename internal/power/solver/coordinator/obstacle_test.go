@@ -4,11 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A long chain of absences leaves a hard limit that can barely be met. Holding one more region would make room, but it has done nothing wrong.
 func TestARegionIsNotLeftOutBecauseHardLimitsCanBarelyBeMet(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p, data := newTestPool(), awkward(54)
 	p.solve(t, data)

@@ -90,6 +90,7 @@ func TestDisprovingOutagesFindsEachLieAboutANamedContingency(t *testing.T) {
 }
 
 func TestAFalseFactorOfABreakerOrOnABridgeIsProvedAndNoTrueOne(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	breakers, bridges := 0, 0
 	for seed := range longtest.Choose(12, 96) {

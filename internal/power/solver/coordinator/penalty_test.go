@@ -31,6 +31,7 @@ func priced(data []*grid.Region) []*grid.Region {
 }
 
 func TestWithPenaltyPricesEveryIntervalHasADispatch(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	_ = parallel.Each(*markets, 8, func(seed int) error {
 		p := newTestPool()
@@ -48,6 +49,7 @@ func TestWithPenaltyPricesEveryIntervalHasADispatch(t *testing.T) {
 
 // In these, two absurd inputs meet and drive a hundred million MW through ordinary lines.
 func TestHugeFlowsConverge(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, seed := range []uint64{1335, 9356, 12020, 15133} {
 		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
@@ -59,6 +61,7 @@ func TestHugeFlowsConverge(t *testing.T) {
 }
 
 func TestAbsentRegionsKeepTheirShortagesAndTheirLinesGiveWay(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	overloaded := 0
 	for seed := range *markets {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -13,12 +14,14 @@ import (
 // city, and the loss of any plant's line fills it. So region 1 has every pair, and brings none. The time that is left is scaled down with
 // the grid: at some point the solve uses over half of it.
 func TestARegionIsNotLeftOutForPairsThatAnothersOutagesBring(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	sparesTheRegionOnTheWay(t, 0, time.Second)
 }
 
 // Region 1 also has a town, whose lines have room to spare. Region 2's cascade has the solve look ahead on all of those.
 func TestARegionIsNotTakenForAFloodBecauseTheSolveLookedAheadOnItsLines(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	sparesTheRegionOnTheWay(t, 60, 200*time.Millisecond)
 }
@@ -106,6 +109,7 @@ func playCityAndPlants(timeLeft time.Duration) error {
 }
 
 func TestACascadeOverANeighboursLinesIsSolvedWhileThereIsTime(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	if err := playCityAndPlants(30 * time.Second); err != nil {
 		t.Error(err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -15,6 +16,7 @@ import (
 // Operators number their own branches, and can search for two pairs whose relaxations are close in one interval. Those must
 // not stay close.
 func TestNoNumberingKeepsTheRelaxationsOfTwinsTogether(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const blurMW = 1e-10 // about what a witness can tell apart in a pool of 100 GW
 	relaxationMW := func(line int, interval uint64) float64 {

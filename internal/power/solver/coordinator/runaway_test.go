@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
@@ -12,6 +13,7 @@ import (
 // One region's absurd report drives its own prices as high as they go. That must not
 // hide a lie about the prices of a region that is far from it.
 func TestRunawayPricesHideNoLieElsewhere(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	tried := 0
 	for seed := range 100 {

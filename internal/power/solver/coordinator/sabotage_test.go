@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -231,6 +232,7 @@ func magnifyPrices(r *grid.Region, lines int) {
 const unlistableMW = 1e7
 
 func TestARegionThatMagnifiesAFlowBeyondPublishingIsTheOneLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	for shiftMW, want := range map[float64]int{0: 0, unlistableMW: 1} {
 		data, p := underPenalties(ring()), newTestPool()
 		p.solve(t, data)
@@ -268,6 +270,7 @@ func TestARegionCannotUseUpTheCentralSolveByTanglingItsLines(t *testing.T) {
 // A row of overloaded lines takes the price at the island's first bus to millions of dollars. If the other prices were worked out
 // from that, through the row's rounded reactance, they would be further out than any region allows.
 func TestAVastPriceAtAnIslandsFirstBusCannotBlurTheOthers(t *testing.T) {
+	longtest.Medium(t)
 	const lines = 3000
 	data := underPenalties(chain())
 	r := data[0]
@@ -285,6 +288,7 @@ func TestAVastPriceAtAnIslandsFirstBusCannotBlurTheOthers(t *testing.T) {
 // A screener lets go of a line's emptiest pairs if it has many. Here a capacitor beside a line puts that over after any outage.
 // The pair that the last answers broke must stay among them, or witnesses would not countersign an honest round.
 func TestALeaderKeepsThePairsThatWitnessesAskFor(t *testing.T) {
+	longtest.Medium(t)
 	const seed = 101239
 	p, data := newTestPool(), secured(underPenalties(awkward(seed)), seed, 2, 2000)
 	p.solve(t, secured(underPenalties(awkward(seed)), seed, 1, 2000))

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -40,6 +41,7 @@ func TestReplicasThatAllLieHaveNoChoiceOfPriceInACloseCall(t *testing.T) {
 
 // Region 2 has an island of its own, in which a unit of $30 sets the price. The replicas solve as if it asked for more.
 func TestReplicasThatAllLieMispriceNoOfferBesideAVastPrice(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := besideATuner()
 	data[0].Lines[0].ShiftMW = 2000

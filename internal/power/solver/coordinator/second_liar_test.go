@@ -3,12 +3,14 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/model"
 )
 
 // Format 4 concedes no pair, so each experiment must price all that the absent region's outage overloads.
 // With a larger loop the first liar needs no second: see TestATunerThatStaysAwayCannotHaveTheIntervalRefused.
 func TestASecondLiarIsFoundWhileTheFirstIsAbsentAndNoPairIsConceded(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, loopMW := range []float64{1e3, 1e5, 1e6} {
 		data := withBystander(throughFlow(2, 4, 10))

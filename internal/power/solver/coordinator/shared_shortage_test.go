@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -113,6 +114,7 @@ func TestSmallShiftsInACentralSolveCannotAddUp(t *testing.T) {
 
 // Each region has 100,000 MW of equal offers at the shortage price, as it would if its loads were at many buses.
 func TestTheShortageOfAnInterconnectionEndsInBids(t *testing.T) {
+	longtest.Medium(t)
 	data := row(90_000, slices.Repeat([]grid.Gen{{MaxMW: 100, C1: 5000}}, 1000)...)
 	if movedMW := mostMoved(t, newTestPool().solve(t, data)); movedMW > 1e-5 {
 		t.Errorf("%.2g MW moves", movedMW)
@@ -120,6 +122,7 @@ func TestTheShortageOfAnInterconnectionEndsInBids(t *testing.T) {
 }
 
 func TestAThousandEqualUnitsAtOneBusFailNoCentralSolve(t *testing.T) {
+	longtest.Medium(t)
 	for _, units := range []int{1000, 3000} {
 		for _, share := range []float64{0.9, 0.77, 0.31} {
 			regions := func() []*grid.Region {

@@ -68,6 +68,7 @@ func unlistedWithSlackMW(t *testing.T, data []*grid.Region, iv, before *interval
 }
 
 func TestAnIslandsLastWattsOverloadNoLineBesideACapacitorIfItsFirstBusTakesThemUp(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	saved := 0
 	for seed := range longtest.Choose[uint64](1000, 6000) {
@@ -180,6 +181,7 @@ func restatedAsPairs(data []*grid.Region) []*grid.Region {
 }
 
 func TestNoTunedGridHasAPairBrokenByItsLastWattsOrAShadowPriceWithTooFewDecimals(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	saved := 0
 	for seed := range longtest.Choose[uint64](600, 3000) {

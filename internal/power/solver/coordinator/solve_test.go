@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
@@ -63,6 +64,7 @@ func wantNear(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func TestAwkwardGridsReachTheOptimumColdAndWarm(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range 300 {
 		p := newTestPool()
@@ -75,6 +77,7 @@ func TestAwkwardGridsReachTheOptimumColdAndWarm(t *testing.T) {
 }
 
 func TestWarmStartsSaveRoundsAndTheClosingHintCostsNone(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	w, p := synthetic(t, 1000, 20, 6), newTestPool()
 	cold, warm := p.solve(t, w.Regions(1)).round, uint64(0)
@@ -170,6 +173,7 @@ func TestRestartsInMidIntervalCostTimeOnly(t *testing.T) {
 }
 
 func TestAConvergedRunStaysConverged(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := 3; seed < 60; seed += 7 {
 		p := newTestPool()

@@ -138,6 +138,7 @@ func solveLinkedAtRandom(t *testing.T, seed uint64) {
 const magnifyingSeed = 169
 
 func TestEveryRegionSealsTheSplitOfARandomCurtailment(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose[uint64](40, 3000) {
 		if seed != magnifyingSeed {

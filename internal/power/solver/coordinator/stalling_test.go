@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -82,6 +83,7 @@ func withBystander(data []*grid.Region) []*grid.Region {
 
 // No pair is let go, so that liar must be the one that is left out.
 func TestACapacitorThatStallsTheSolveCostsOnlyItsOwnerAPlace(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, absent := range []map[int]bool{nil, {2: true}} {
 		for _, honest := range [][]*grid.Region{throughFlow(2, 4, 400), unratedThrough()} {
@@ -99,6 +101,7 @@ func TestACapacitorThatStallsTheSolveCostsOnlyItsOwnerAPlace(t *testing.T) {
 }
 
 func TestARowThatACapacitorOverloadsIsPricedBesideAHeldRegion(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p := newTestPool().centrally()
 	p.solve(t, withBystander(unratedThrough()))
@@ -166,6 +169,7 @@ func heldWithTinyRatings(t *testing.T, p *testPool) *model.Boundary {
 // Region 1 is honest, and has a capacitor that magnifies nothing. The absent liar is absurd by 200 lines, and floods the solve with
 // the rest only once region 1's load has risen. So to hold region 1 would help too. The liar may magnify an outage of its own.
 func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	allButFull := lineLie{change: func(i int, l *grid.Branch, _ float64) {
 		if l.EmergencyMW = 0.05; i < 200 {
@@ -202,6 +206,7 @@ func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T
 
 // Region 1 saves its capacitor in one interval, and stalls the next.
 func TestACapacitorThatWasSavedEarlierStopsNoInterval(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p := newTestPool().centrally()
 	for _, data := range [][]*grid.Region{throughFlow(2, 4, 400), resonating(throughFlow(2, 4, 400)), stalling()} {
@@ -216,6 +221,7 @@ func TestACapacitorThatWasSavedEarlierStopsNoInterval(t *testing.T) {
 // The liar saves its capacitor and its row while line 4 carries nothing, so its stand-in is not absurd. Once region 2 moves
 // a phase shifter that nothing can offset, the solve fails whether or not the liar is held.
 func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p := newTestPool()
 	p.judge = judgeNothing

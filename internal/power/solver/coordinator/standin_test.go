@@ -43,6 +43,7 @@ func TestAStandInLimitsItsOwnLines(t *testing.T) {
 // Held outputs leave lines exactly at their limits, and islands exactly in
 // balance, with nothing free to take up the rounding.
 func TestHeldOutputsThatPinALineAreNotRefused(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose(50, 200) {
 		p, data := newTestPool(), awkward(seed)
@@ -81,6 +82,7 @@ func withHardPairs(t *testing.T, seed uint64) []*grid.Region {
 
 // A pair gives way by other watts in each interval, so none of those may be left in the outputs that are held.
 func TestHeldOutputsThatPinAHardPairAreNotRefused(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	pinned := 0
 	for seed := range longtest.Choose[uint64](20, 100) {
@@ -127,6 +129,7 @@ func TestARegionMayBecomeAbsentInMidInterval(t *testing.T) {
 // An empty stand-in must give what the pool would get without the region: the same
 // cost, or a proof of infeasibility. That holds for a central solve too.
 func TestAnEmptyStandInLeavesItsTiesOpen(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	saved, refused := 0, 0
 	for seed := range 200 {

@@ -64,6 +64,7 @@ func judgedAs(twin []*grid.Region) *testPool {
 }
 
 func TestBreakersReachTheOptimumColdWarmAndWithARegionAbsent(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, reactancePU := range []float64{1e-6, 1e-7, 1e-8, 1e-10, 1e-13, 0} {
 		t.Run(fmt.Sprint(reactancePU), func(t *testing.T) {
@@ -171,6 +172,7 @@ func TestAnOverloadedBreakerIsProvenInfeasible(t *testing.T) {
 }
 
 func TestBreakersAreSolvedCentrallyToo(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range 64 {
 		data, twin := withBreakers(seed, 0)
@@ -185,6 +187,7 @@ func TestBreakersAreSolvedCentrallyToo(t *testing.T) {
 
 // A breaker between two boundary buses is in its region's sheet. Every party must find the same factors for it.
 func TestBreakersHoldAfterTheLossOfAnyLine(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose(24, 96) {
 		data, twin := withBreakers(seed, 0)

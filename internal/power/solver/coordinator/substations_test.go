@@ -15,6 +15,7 @@ import (
 // A closing round needs the prices of flat offers to about 20 digits. If breakers between boundary
 // buses cost them a few of those, no auction can close, and every region discloses its data.
 func TestSubstationsAtTheEndsOfTiesCostNoRegionItsData(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose[int64](1, 4) {
 		w, err := synth.Generate(synth.Options{Buses: 1000, Regions: 40, Intervals: 2, Seed: 1 + seed, Market: true})

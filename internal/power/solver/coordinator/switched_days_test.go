@@ -118,6 +118,7 @@ func (iv *interval) checkAfresh() error {
 }
 
 func TestASwitchedDayIsSecureWhateverAReplicaHasSeen(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	tally := map[string]int{}
 	for n := range cmp.Or(*switchedDays, longtest.Choose[uint64](3, 8)) {

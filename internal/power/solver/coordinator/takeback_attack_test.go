@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -74,6 +75,7 @@ func TestLeaderCannotDecideACloseCallByWayOfTheTakeBackOfItsCentralSolve(t *test
 
 // Equal offers are shared out to a watt by the round. The leader shifts them in the take-back.
 func TestLeaderCannotChooseAmongEqualOffersByWayOfATakeBack(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := row(50000, slices.Repeat([]grid.Gen{{MaxMW: 1000, C1: 20}}, 100)...)
 	tb := newTable(false)

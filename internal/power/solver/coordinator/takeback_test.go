@@ -67,6 +67,7 @@ func onlyAShare(share float64) ploy {
 
 // The replicas move output from one marginal offer to another, or one multiplier, by anything from a nanowatt to a MW.
 func TestReplicasThatAllLieCannotChooseByWayOfATakeBack(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	t.Run("plain", func(t *testing.T) { wantNoChoiceInATakeBack(t, true) })
 	t.Run("untilted", func(t *testing.T) { wantNoChoiceInATakeBack(t, false) })

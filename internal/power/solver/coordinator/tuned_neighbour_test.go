@@ -22,6 +22,7 @@ func (iv *interval) doubtLongPrices() {
 
 // The market's rules know no flood: a pair that is over has the cap for its price.
 func TestATunerCannotCostAPlainNeighbourTheOptimum(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
 		data := besideATuner()
@@ -45,6 +46,7 @@ func exactFall(capacitorMWPerRad float64) float64 {
 }
 
 func TestALongPriceIsRightToTenDigitsThoughOneBitOfAReactanceDecidesItsCents(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	data := besideATuner()
 	capacitor := &data[0].Lines[0]

@@ -59,6 +59,7 @@ func tunedGrid(seed uint64, leastShare float64, afterOutage bool) []*grid.Region
 
 // The outage magnifies an output by more than its factor, or has its factor on a third region's line.
 func TestAnOutageBesideATunedCapacitorIsHeldExactlyOrCountedAsUnchecked(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	unchecked := 0
 	for seed := range longtest.Choose[uint64](350, 1500) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/solver/clearing"
@@ -52,6 +53,7 @@ func twinTies(first, second int, price float64, emergency bool) []*grid.Region {
 
 // At $3,020 the tighter twin is at the cap, and over by less than can be measured. A leader that prices the ratings the other way round has no dispatch of bids.
 func TestTwinsWhoseRelaxationsAreCloseEndInBidsAtTheCentralSolvesPrices(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	if !usualMethod.Bids {
 		t.Skip("a test of bids")

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -12,6 +13,7 @@ import (
 // The two marginal units differ by 1/10,000 in what they put on a full line, so the load's price moves 5,000 times as far as theirs move apart.
 // The replicas move no output, and pass a change of prices off as the tilt of other offers.
 func TestReplicasThatAllLieMoveAnUntiltedPriceOnlyByAMagnifiedTilt(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	const magnification = 5000
 	worst := worstUntiltedPrice()

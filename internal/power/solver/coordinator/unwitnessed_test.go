@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -117,6 +118,7 @@ func TestReplicasThatAllLieCannotChooseWhichLimitIsPricedByHoldingAnEmptyRegion(
 // The ratings of this pool undo their relaxations, so its twins fill closer together than an agent can measure. Replicas
 // that all lie then choose which is priced. This holds them to the bound that SECURITY.md gives.
 func TestInACloseCallReplicasThatAllLieChooseOnlyAmongPricesOfTheSameOutputs(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := choices{alone: true}
 	s.add(t, closePool(9380015), usualMethod)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -111,6 +112,7 @@ func garbleMarket(r *grid.Region, random *rand.Rand) {
 // With every penalty price set no interval is infeasible, so a region that chooses its
 // figures to break the solver can at most have itself left out.
 func TestWildFiguresCannotStopAMarket(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range 20 * *Grids {
 		random, before, data := rand.New(rand.NewPCG(uint64(seed), 0)), gridtest.Simulated(seed, 1), gridtest.Simulated(seed, 2)
