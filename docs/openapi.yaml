@@ -193,6 +193,20 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/intervals/{n}/waits:
+    get:
+      operationId: getWaits
+      summary: Who was awaited in a committed interval, for how long and for what
+      description: >-
+        Nothing signs this. A replica gives its own word, and a verified console that of every replica.
+        `docs/runbook.md` explains the steps.
+      parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/wait"}]
+      responses:
+        "200":
+          description: One word for each replica that was asked.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Waits"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/regions/{region}/excerpts:
     get:
       operationId: listExcerpts
@@ -1134,6 +1148,59 @@ components:
                 properties:
                   {branch: {type: integer}, contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer},
                    shadow_price: {type: number}, overload_mw: {type: number}, region: {type: integer}}
+
+    Waits:
+      type: object
+      additionalProperties: false
+      required: [interval, words]
+      properties:
+        interval: {$ref: "#/components/schemas/Interval"}
+        words:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            description: It has either `account` or `missing`.
+            required: [replica]
+            properties:
+              replica: {type: integer, description: Whose word it is. A console gives 0 for a URL that the roster does not list.}
+              url: {type: string, description: Where a console asked.}
+              account: {$ref: "#/components/schemas/Account"}
+              missing: {type: string, description: Why there is no account.}
+
+    Account:
+      type: object
+      additionalProperties: false
+      required: [led, elapsed_ms, steps, awaited, more_late]
+      properties:
+        led: {type: boolean, description: The replica was the leader at the end.}
+        elapsed_ms: {type: integer, description: From the opening until it had committed the outcome.}
+        steps:
+          type: array
+          description: That time, divided among what the interval was waiting for. The longest is first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [step, ms]
+            properties: {step: {$ref: "#/components/schemas/Step"}, ms: {type: integer}}
+        awaited:
+          type: array
+          description: >-
+            The replicas that it waited for, and the ten agents that it waited for longest. The longest
+            wait is first. Several parties may be awaited at once, so these do not add up.
+          items:
+            type: object
+            additionalProperties: false
+            required: [party, ms, for, late_ms]
+            properties:
+              party: {$ref: "#/components/schemas/Party"}
+              ms: {type: integer, description: "For an agent, from when another had given the same answer."}
+              for: {$ref: "#/components/schemas/Step"}
+              late_ms: {type: integer, description: "For an agent, the part of `ms` in which a quorum had answered."}
+              left_out: {type: boolean, description: The replica gave up on that agent.}
+        more_late: {type: integer, description: How many further agents were over 0.3 s behind a quorum.}
+
+    Step: {type: string, pattern: "^[a-z ]{1,24}$", description: "Such as `opening report` or `solve`. A later release may add more."}
 
     Explanation:
       type: object

@@ -106,6 +106,14 @@ func (l *Log) End(s Span, r Record) {
 	l.Add(r)
 }
 
+// EndStep is End for a step. Most steps of a loop are brief and put nothing out, and those are left out.
+func (l *Log) EndStep(s Span, acted bool) {
+	const briefUs = 150
+	if acted || l.Now()-s.At > briefUs {
+		l.End(s, Record{Kind: Step})
+	}
+}
+
 // Add adds a record.
 func (l *Log) Add(r Record) {
 	if l == nil {

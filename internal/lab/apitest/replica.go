@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/waits"
 	"tieline.dev/tieline/internal/publish/explain"
 )
 
@@ -35,7 +36,8 @@ type State struct {
 	Incidents  []evidence.Incident
 	Damaged    uint64 // an interval that it cannot read
 	Recovering bool
-	Alone      bool // its read barrier fails, and it hears of nobody who has its amendments
+	Account    *waits.Account // of every interval
+	Alone      bool           // its read barrier fails, and it hears of nobody who has its amendments
 
 	AgentsUnheard bool // it passes only the replicas' probe
 	Refusing      bool // a refusal is locked, and the notice stands for it
@@ -81,6 +83,14 @@ func (r *Replica) Networks() *explain.Archive {
 		}
 	}
 	return archive
+}
+
+// Waits has the state's account, if it has one.
+func (r *Replica) Waits(context.Context, uint64) []waits.Word {
+	if a := r.now().Account; a != nil {
+		return []waits.Word{{Replica: 1, Account: a}}
+	}
+	return []waits.Word{{Replica: 1, Missing: "it keeps none"}}
 }
 
 func (r *Replica) Snapshot() replica.Snapshot {
@@ -136,4 +146,12 @@ func (r *Replica) AwaitSpread(context.Context, int) error {
 		return errors.New("no majority")
 	}
 	return nil
+}
+
+// Stalled is the account of an interval in which a region's agent stood still for four seconds.
+func Stalled(region int) *waits.Account {
+	return &waits.Account{
+		Led: true, ElapsedMs: 4200, Steps: []waits.Spent{{Step: waits.Seal, Ms: 4100}, {Step: "solve", Ms: 100}},
+		Awaited: []waits.Wait{{Party: pool.Agent(region), Ms: 4050, For: waits.Seal, LateMs: 4000}},
+	}
 }

@@ -22,6 +22,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/waits"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -164,3 +165,5 @@ func (w *world) startCopy(n *node) error {
 	}
 	return err
 }
+
+func (shown) Waits(context.Context, uint64) []waits.Word { return []waits.Word{} }

@@ -26,6 +26,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/waits"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -50,6 +51,8 @@ type Replica interface {
 	// AwaitSpread returns once a majority of the replicas hold a version that this one has adopted.
 	AwaitSpread(ctx context.Context, version int) error
 	Open(interval uint64) error
+	// Waits are the words on a committed interval: a replica's own, or at a Mirror every replica's.
+	Waits(ctx context.Context, interval uint64) []waits.Word
 }
 
 // Config says what to serve, and to whom.
@@ -105,6 +108,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/intervals/{n}/encoding", "", readers, false, s.encoding},
 		{"GET /v1/intervals/{n}/regions", "wait", readers, false, s.regions},
 		{"GET /v1/intervals/{n}/buses/{bus}", "wait", readers, false, s.explainPrice},
+		{"GET /v1/intervals/{n}/waits", "wait", readers, false, s.waits},
 		{"GET /v1/summaries", "from to count", readers, false, s.summaries},
 		{"GET /v1/regions/{region}/excerpts", "from to", readers, false, s.excerpts},
 		{"GET /v1/regions/{region}/series", "from to bus", readers, false, s.series},

@@ -5,6 +5,7 @@ import (
 
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/waits"
 )
 
 // ErrAgentsUnheard is the answer to a read that is [Output.Unvouched].
@@ -26,8 +27,16 @@ type Output struct {
 	Unvouched uint64
 	// Noticed is one up to which reads may say what is in force, but not where history ends: the notice's refusal may be committed already.
 	Noticed uint64
+	// Accounts are of the intervals that it has just committed. They may be lost.
+	Accounts []Account
 
 	interval uint64 // the open one, which an event is about unless it names another
+}
+
+// An Account says whom the replica awaited in an interval.
+type Account struct {
+	Interval uint64 `json:"interval"`
+	*waits.Account
 }
 
 // A Job is a machine.Job, and what it is for.

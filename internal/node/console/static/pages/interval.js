@@ -10,6 +10,7 @@ import { requirementColumns } from '../panels/reserves.js';
 import { sortable } from '../panels/sortable.js';
 import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
 import { violationColumns, violationsIn } from '../panels/violations.js';
+import { waits } from '../panels/waits.js';
 import { known, proofsIn } from '../watch.js';
 import { historyOf } from './history.js';
 
@@ -64,6 +65,8 @@ export function interval(main, n) {
   const drawViolations = sortable(violations, violationColumns, { by: 3, most: 8 });
   const reserves = h('section.panel.across', { id: 'requirements' });
   const drawReserves = sortable(reserves, requirementColumns, { by: 5, most: 8 });
+  const awaited = h('section.panel.across', { id: 'waits' });
+  const drawWaits = waits(awaited, n);
   let drawn = {};
   main.className = 'columns';
   main.append(title, strip);
@@ -77,9 +80,11 @@ export function interval(main, n) {
       h('a.button', { href: first > 1 && `#/intervals/${first - 1}` }, '← Earlier'),
       h('a.button', { href: last < known.status?.committed && `#/intervals/${last + 1}` }, 'Later →')));
     if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
+    awaited.hidden = Boolean(value.summary.pending);
+    if (!awaited.hidden) drawWaits(known.roster?.of(value));
     if (drawn.value === value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     const violated = violationsIn(value.market);
-    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, reserves, regions);
+    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, reserves, awaited, regions);
     drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
