@@ -134,6 +134,7 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 		c.expect(404, "/v1/intervals/3", `"unknown"`)
 		c.expect(200, "/v1/intervals/2/buses/5", `{"interval":1,"bus":5,"region":1,`)
 		c.expect(404, "/v1/intervals/2/buses/99", "no price for that bus")
+		c.expect(200, "/v1/intervals/1/waits", `"account":{`)
 		if e := must(reader.Explain(ctx, 1, 5)); e.Split == nil || e.Energy+e.Congestion != e.LMP {
 			t.Errorf("the replicas explain a price as %+v", e)
 		}
