@@ -89,7 +89,7 @@ type group struct {
 // A lane is one outage of a group.
 type lane struct {
 	*branch
-	screened bool    // it is no bridge, and its factors can be told and are within mostGuarded
+	screened bool    // it is no bridge, and its factors can be told and are within maxFactor
 	fine     bool    // they take fine parts
 	largest  float64 // of those, or 0 if it is not screened
 	swing    float64 // 0 unless it counts as checked
@@ -142,10 +142,9 @@ func (v *Survey) measure(g *group) {
 		}
 		g.bounds, g.kept = make([]bound, len(v.inside.layout().lines)), map[int]*dense.Lanes{}
 		low, high := v.bound(g)
-		most := mostGuarded(v.inside.contingencies.Format3)
-		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > most }) {
+		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > maxFactor }) {
 			for i := range g.lanes {
-				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= most
+				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= maxFactor
 			}
 			low, high = v.bound(g)
 		}
@@ -179,7 +178,7 @@ func (v *Survey) newLane(k int) lane {
 	return o
 }
 
-func (k *branch) needsFineParts() bool { return k.shares != nil || sparse.Stiff(k.mwPerRad) }
+func (k *branch) needsFineParts() bool { return k.stiffTerms || sparse.Stiff(k.mwPerRad) }
 
 // bound sets a group's bounds, and its lanes' largest factors. It returns the least and the greatest angle anywhere, for
 // 1 MW sent along each outage that takes no fine parts. Those are at its own ends, or at those of a negative edge.
@@ -301,12 +300,20 @@ func (v *Survey) fineBlocks(g *group, lines []int) []*dense.Lanes {
 
 // fineFactors returns those of some lines for one outage. It adds up each as a round would: its coupling, and what comes through the skeleton.
 func (v *Survey) fineFactors(k int, lost *branch, lines []int) []float64 {
-	s, factors, shares := v.skeleton, v.inside.coupled(k, lines), lost.shares
+	s, factors := v.skeleton, v.inside.coupled(k, lines)
+	var shares []float64
+	if lost.stiffTerms {
+		shares = lost.shares()
+	}
 	for at, l := range lines {
 		switch line := v.lines[l]; {
 		case len(line.terms) == 0 || len(lost.terms) == 0:
-		case line.shares != nil || lost.opening != nil:
+		case lost.opening != nil:
 			factors[at] += s.through(line, lost)
+		case line.stiffTerms:
+			for _, t := range lost.terms {
+				factors[at] += float64(t.MWPerRad*v.stiffShares[l][t.Bus-s.start[v.regionIndex]]) / lost.mwPerRad
+			}
 		default:
 			if shares == nil {
 				shares = make([]float64, s.start[v.regionIndex+1])

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -134,32 +135,27 @@ func TestALinkWithAnAbsentEndIsHeldAsFarAsTheOtherAllows(t *testing.T) {
 
 func TestALinkWithAnAbsentEndComesBackAfterADip(t *testing.T) {
 	first, both := map[int]bool{1: true}, map[int]bool{1: true, 2: true}
-	for _, format3 := range []bool{false, true} {
-		eachWay(t, func(t *testing.T, p *testPool) {
-			inForceMW := map[int]float64{}
-			for n, c := range []struct {
-				absent            map[int]bool
-				maxMW, ramp       float64 // the To end's, which has the link out at 0 MW
-				wantMW, format3MW float64
-			}{
-				{nil, 100, 0, 100, 100}, {first, 40, 0, 40, 40}, {first, 100, 0, 100, 40}, {both, 100, 0, 100, 40},
-				{nil, 100, 0, 100, 100}, {first, 0, 0, 0, 0}, {first, 100, 12, 60, 0}, {first, 150, 12, 100, 0},
-			} {
-				data := priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.Ramp, to.InService = c.maxMW, c.ramp, c.maxMW > 0 }))
-				for i, r := range data {
-					data[i] = r.Under(grid.Market{RampMinutes: 5, Penalties: r.Penalties}.WithFormat3(format3), inForceMW)
-					data[i].Date(uint64(n))
-				}
-				if format3 {
-					c.wantMW = c.format3MW
-				}
-				p.absent = c.absent
-				l := linkOf(p.solve(t, data))
-				wantNear(t, fmt.Sprint("the link in interval ", n), l.MW, c.wantMW, 0)
-				inForceMW[grid.LinkStart(l.Link)] = l.MW
+	eachWay(t, func(t *testing.T, p *testPool) {
+		inForceMW := map[int]float64{}
+		for n, c := range []struct {
+			absent      map[int]bool
+			maxMW, ramp float64 // the To end's, which has the link out at 0 MW
+			wantMW      float64
+		}{
+			{nil, 100, 0, 100}, {first, 40, 0, 40}, {first, 100, 0, 100}, {both, 100, 0, 100},
+			{nil, 100, 0, 100}, {first, 0, 0, 0}, {first, 100, 12, 60}, {first, 150, 12, 100},
+		} {
+			data := priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.Ramp, to.InService = c.maxMW, c.ramp, c.maxMW > 0 }))
+			for i, r := range data {
+				data[i] = r.Under(grid.Market{RampMinutes: 5, Penalties: r.Penalties}, inForceMW)
+				data[i].Date(uint64(n))
 			}
-		})
-	}
+			p.absent = c.absent
+			l := linkOf(p.solve(t, data))
+			wantNear(t, fmt.Sprint("the link in interval ", n), l.MW, c.wantMW, 0)
+			inForceMW[grid.LinkStart(l.Link)] = l.MW
+		}
+	})
 }
 
 // The link carries just its own losses, so all that it delivers is rounding.
@@ -305,6 +301,7 @@ func archipelago(seed, interval uint64) (data []*grid.Region) {
 
 // Every region checks the proof that the curtailment is the least, and each solver is held to the other's prices.
 func TestRandomIslandsAreCurtailedByTheLeast(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range uint64(*markets) {
 		var prices []map[int]float64
@@ -475,6 +472,7 @@ func addRandomLinks(data []*grid.Region, seed, interval uint64) []*grid.Region {
 // The ends differ, and in the second interval some regions are absent and their ties trip. The independent check would take a
 // link for a load, and so give its buses other bounds. The two solvers share no arithmetic, so each is held to the other.
 func TestRoundsAndTheCentralSolveAgreeOnLinksWhateverTheirEndsSay(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 seeds:
 	for seed := range uint64(*markets) {
