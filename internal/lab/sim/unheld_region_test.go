@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -12,12 +13,13 @@ func TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin(t *testing
 	if openbug.Expect(t, `has enrolled no stand-in`) {
 		return
 	}
-	s := chorded(grid.DefaultMarket(), nil, in(2, 1, switchesToFormat4), in(3, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])))
-	s.Format = 3
+	s := chorded(grid.DefaultMarket(), nil, in(3, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])))
+	s.FromFormat3 = true
 	play(t, s, covered(2, 2, 2, 2))
 }
 
 func TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	s := chorded(grid.DefaultMarket(), nil, in(2, 2, Cut(Both)), in(5, 1, NewMarket(chordedMarkets()["N-1"])),
 		Fault{At: Moment{Interval: 3}, Whom: Replicas(1), What: onANewFolder},

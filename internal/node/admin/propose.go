@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/upgrade"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/register"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
@@ -26,6 +27,26 @@ type Proposal struct {
 	Checks
 
 	standIns []*folder.StandIn // of the Enrolments, once those have been read
+}
+
+// EnrolOwn enrols the next file of the agent whose folder this is, and adds that to the proposal.
+// Any --interface is laid over what the file asks of the pool's map.
+func (o *Proposal) EnrolOwn(dir, regionFile string, force bool) error {
+	party, _, err := OpenMember(dir)
+	if err != nil {
+		return err
+	}
+	e, err := Rotate(dir, RotateOptions{RegionFile: regionFile, KeepKeys: true, Force: force})
+	if err != nil {
+		return err
+	}
+	next, given := party.RegionFor(e.Member), o.Settings
+	o.Enrolments = append(o.Enrolments, party.Path(folder.EnrolmentFile))
+	o.Settings = func(s pool.Settings, names *grid.Directory) (pool.Settings, error) {
+		s.Market.Interfaces, _ = register.Redraw(s.Market.Interfaces, next)
+		return given(s, names)
+	}
+	return nil
 }
 
 // Draft makes the amendment, and says what it would do.
@@ -47,11 +68,14 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 	}
 	facts = r.Amendment(p, a, next)
 	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now), folder.CheckStandIns(next, o.standIns),
-		checkLimitsAreKept(next, o.standIns))
+		checkLimitsAreKept(next, o.standIns), checkRedrawn(p.Newest(), next, o.standIns))
 }
 
 func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	now := p.Newest()
+	if err := checkLeavesPast(now, o.Format); err != nil {
+		return nil, err
+	}
 	a = &pool.Amendment{
 		Version: now.Version + 1, Parent: now.Hash, Format: o.Format, Reason: o.Reason,
 		Consents: []pool.Consent{},
@@ -64,9 +88,6 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err := cmp.Or(checkLabel("reason", o.Reason), err); err != nil {
 		return nil, err
 	}
-	if now.Format < 4 { // an enrolment is made without knowing the pool's format
-		o.standIns = nil
-	}
 	a.StandIns = folder.WrapStandIns(o.standIns, slices.Concat(now.Replicas, a.Enrol))
 	a.Remove, err = leavingRegions(o.Remove)
 	if err != nil {
@@ -76,17 +97,17 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.Format == 0 && !now.IsPast() { // a switch changes nothing else, and a past format names no contingency
+	if a.Format == 0 || now.IsPast() { // a switch from a live format changes nothing else
 		settings.Market.Contingencies = withTransformers(settings.Market.Contingencies, agentsAfter(now, a))
 	}
 	if !settings.Equal(now.Settings) {
 		a.Settings = &settings
 	}
 	ledgers, err := o.ledgersFor(p, a)
-	if err == nil && closesLedgerOf(p, a) {
-		err = upgrade.Draft(p, a, ledgers)
+	if err != nil || !leavesPast(p, a) {
+		return a, err
 	}
-	return a, err
+	return a, cmp.Or(upgrade.Draft(p, a, ledgers), o.checkHoldable(p, a, ledgers))
 }
 
 // reviewDraft makes the check that each consent will, so that no operator consents to a draft which the rest must

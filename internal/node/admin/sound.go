@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
-	"tieline.dev/tieline/internal/node/upgrade"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -20,37 +18,20 @@ var marketChecks = []func(*pool.Roster) error{
 	checkEquivalentUnits,
 }
 
-// soundFormat is the first format in which every pool passes the marketChecks.
-const soundFormat = 4
-
 // checkMarket runs the marketChecks on a roster that follows another, which is nil for a new pool.
-// An older pool that fails one may need other changes first, but must mend it before it switches.
+// An older pool that fails one may need other changes first, but must mend it by the switch.
 func checkMarket(now, next *pool.Roster) error {
-	if next.IsPast() {
-		return nil
-	}
 	var faults []error
 	for _, check := range marketChecks {
 		inherited := now != nil && check(now) != nil
-		switches := now != nil && now.Format < soundFormat && next.Format >= soundFormat
+		switches := now != nil && now.IsPast()
 		if err := check(next); err != nil && switches {
-			faults = append(faults, fmt.Errorf("amend the pool before it switches to format %d: %w", next.Format, err))
+			faults = append(faults, fmt.Errorf("mend this in the switch to format %d, or before it: %w", next.Format, err))
 		} else if !inherited {
 			faults = append(faults, err)
 		}
 	}
 	return errors.Join(faults...)
-}
-
-// checkOwnRatings is for what no roster shows. It applies when a secure pool switches, or a pool becomes secure.
-func checkOwnRatings(party *folder.Party, p *pool.Pool, a *pool.Amendment) error {
-	secure := p.Newest().Settings.Market.Contingencies.On()
-	becomesSecure := !secure && a.Settings != nil && a.Settings.Market.Contingencies.On()
-	switches := secure && a.Format >= soundFormat
-	if p.Newest().IsPast() || !becomesSecure && !switches {
-		return nil
-	}
-	return upgrade.CheckWatched(party, p)
 }
 
 // CheckShortfalls sees that reserves cannot stop a pool that has penalty prices.
@@ -92,28 +73,23 @@ func checkReserveNumbers(p *pool.Pool, next *pool.Roster) error {
 	return inputs.CheckReserveNumbers(earlier, next.Settings.Market.ReserveRules)
 }
 
-// checkTurnedTies refuses to turn a tie round under an interface that keeps its sign for it, and so would be reversed.
-func checkTurnedTies(now, next *pool.Roster) error {
-	ties, turned := map[int]pool.Tie{}, map[int]bool{}
+// checkDirections refuses to turn a tie or a link round. Its interfaces, limits and set points would all change their signs.
+func checkDirections(now, next *pool.Roster) error {
+	ends := map[number][2]int{}
 	for _, m := range now.Agents {
-		for _, tie := range m.Territory.Ties {
-			ties[tie.Branch] = tie
+		for _, f := range equipmentIn(m) {
+			ends[number{f.Kind, f.ID}] = f.At
 		}
 	}
 	for _, m := range next.Agents {
-		for _, tie := range m.Territory.Ties {
-			if was, had := ties[tie.Branch]; had && (was.From == tie.To || was.To == tie.From) {
-				turned[tie.Branch] = true
+		for _, f := range equipmentIn(m) {
+			was := ends[number{f.Kind, f.ID}]
+			if was[1] == 0 || f.At[1] == 0 || grid.IsEquivalent(f.ID) { // a line's ends are not public
+				continue
 			}
-		}
-	}
-	for _, was := range now.Settings.Market.Interfaces {
-		for _, is := range next.Settings.Market.Interfaces {
-			for _, signed := range is.Branches {
-				if branch := max(signed, -signed); is.ID == was.ID && turned[branch] && slices.Contains(was.Branches, signed) {
-					return fmt.Errorf("tie %d would be turned round, and interface %d would then count its flow the wrong way: "+
-						"give that --interface again in this amendment, with %d in place of %d", branch, is.ID, -signed, signed)
-				}
+			if was[0] == f.At[1] || was[1] == f.At[0] {
+				return fmt.Errorf("%s would turn %s %d round, which has run from bus %d to %d: "+
+					"it must enrol a file from 'tieline pool recut', which keeps each direction", m.Party, f.Kind, f.ID, was[0], was[1])
 			}
 		}
 	}

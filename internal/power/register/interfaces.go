@@ -21,8 +21,8 @@ func (m *matching) rewriteInterfaces() {
 			continue
 		}
 		// A RAW file has no interfaces, so its operator has put these limits in the region's file by hand.
-		if !caseHasAny && !m.numbered || m.askOfDropped(was) == Pool {
-			was.Interface = was.Within(r.HasBranch)
+		if !caseHasAny && !m.Numbered || m.askOfDropped(was) == Pool {
+			was.Interface, _ = m.mapped(was.ID)
 			r.Interfaces = append(r.Interfaces, was)
 		}
 	}
@@ -63,9 +63,31 @@ func interfaceIn(r *grid.Region, id int) (grid.LimitedInterface, bool) {
 func (m *matching) mapped(id int) (part grid.Interface, found bool) {
 	at := slices.IndexFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == id })
 	if at < 0 {
-		return part, false
+		return grid.Interface{ID: id}, false
 	}
 	return m.Interfaces[at].Within(m.Region.HasBranch), true
+}
+
+// Redraw returns a pool's map with a region's parts as its file has them, and lists the interfaces that that changes.
+func Redraw(all []grid.Interface, next *grid.Region) (amended, changed []grid.Interface) {
+	amended = slices.Clone(all)
+	for _, f := range next.Interfaces {
+		at, isMapped := slices.BinarySearchFunc(amended, f.ID, func(g grid.Interface, id int) int { return g.ID - id })
+		switch {
+		case len(f.Branches) == 0:
+			continue
+		case !isMapped && !f.MinMW.Finite() && !f.MaxMW.Finite():
+			continue
+		case !isMapped:
+			amended = slices.Insert(amended, at, grid.Interface{ID: f.ID})
+		case SameSum(amended[at].Within(next.HasBranch), f.Interface):
+			continue
+		}
+		others := amended[at].Within(func(branch int) bool { return !next.HasBranch(branch) })
+		amended[at].Branches = append(others.Branches, f.Branches...)
+		changed = append(changed, amended[at])
+	}
+	return amended, changed
 }
 
 // SameSum reports whether two interfaces count the same flows, in whatever order.
@@ -75,26 +97,17 @@ func SameSum(a, b grid.Interface) bool {
 
 // askOfRedrawn returns an interface of the case as the next file is to have it.
 func (m *matching) askOfRedrawn(f grid.LimitedInterface) grid.LimitedInterface {
-	was, had := interfaceIn(m.old, f.ID)
-	if kept := was.Within(m.Region.HasBranch); had && SameSum(kept, f.Interface) {
-		f.Interface = kept
-		return f
-	}
 	mapped, isMapped := m.mapped(f.ID)
 	switch {
 	case isMapped && SameSum(mapped, f.Interface):
 		f.Interface = mapped
-	case f.IsAngleLimit():
-		m.Redrawn = append(m.Redrawn, f.Interface)
-	case !isMapped:
+	case !isMapped || f.IsAngleLimit():
 	case Pool == m.ask(Question{Topic: Redrawing, Number: f.ID, Subject: fmt.Sprint("interface ", f.ID),
 		Text: fmt.Sprintf("Which of the region's branches is interface %d to have?", f.ID),
 		Choices: []Choice{
 			{Case, fmt.Sprint(f.Branches, ", as in the case, so the amendment must redraw it")},
 			{Pool, fmt.Sprint(mapped.Branches, ", as on the pool's map")}}}):
 		f.Interface = mapped
-	default:
-		m.Redrawn = append(m.Redrawn, f.Interface)
 	}
 	return f
 }

@@ -25,7 +25,7 @@ import (
 type Options struct {
 	// Earlier are the region's other files, whether they were ever in force or not. No number of theirs is given again.
 	Earlier []*grid.Region
-	// Foreign is the equipment that other regions have enrolled.
+	// Foreign is the equipment that other regions have enrolled. Of two entries for one piece, the first counts.
 	Foreign []Foreign
 	// Taken reports whether any roster has had a number.
 	Taken func(k grid.Kind, id int) bool
@@ -39,12 +39,16 @@ type Options struct {
 	Interfaces []grid.Interface
 	// Uses describes whatever relies on a piece of equipment, such as a planned outage. That is not retired unasked.
 	Uses func(k grid.Kind, id int) []string
+	// IsPlanned reports whether a piece has inputs from From on. If its older ones are to stop counting, those are asked about.
+	IsPlanned func(k grid.Kind, id int) bool
 	// IsAway reports whether a piece has been in force in the region, and is not now. Its old inputs must not come back.
 	IsAway func(k grid.Kind, id int) bool
 	// From is the first interval in which the next file may be in force.
 	From uint64
 	// SameRows is the operator's word that whatever was in the last case has the same number in this one.
 	SameRows bool
+	// Numbered says that the next file is no case, but one of the region's own, edited or not. Its numbers are permanent.
+	Numbered bool
 	Answers  Answers
 }
 
@@ -54,8 +58,6 @@ type Result struct {
 	Changes []Change
 	// Questions are open. Their answers can raise more, since a branch is found by its buses.
 	Questions []Question
-	// Redrawn are the region's new parts of interfaces that the pool's map must be amended for.
-	Redrawn []grid.Interface
 	// Passed are the names that find other equipment in the next file than in the last, on the operator's word.
 	Passed []string
 }
@@ -64,12 +66,10 @@ type Result struct {
 type matching struct {
 	Options
 	old, next *grid.Region
-	// numbered says that next is a region's file with a register, whose numbers are permanent ones and no case's.
-	numbered bool
-	files    []*grid.Region // old, and then the Earlier ones, newest first
-	tables   [len(grid.Kinds)]table
-	used     map[string]bool // the subjects of those answers that were wanted
-	err      error           // about the first answer that cannot be right
+	files     []*grid.Region // old, and then the Earlier ones, newest first
+	tables    [len(grid.Kinds)]table
+	used      map[string]bool // the subjects of those answers that were wanted
+	err       error           // about the first answer that cannot be right
 
 	// These go by the permanent numbers of buses.
 	busOwners map[int]int  // the other region that has enrolled one
@@ -83,12 +83,15 @@ type matching struct {
 // An error is about an answer. It changes neither region.
 func Match(old, next *grid.Region, o Options) (Result, error) {
 	never := func(grid.Kind, int) bool { return false }
-	for _, f := range []*func(grid.Kind, int) bool{&o.Taken, &o.InCase, &o.IsAway} {
+	for _, f := range []*func(grid.Kind, int) bool{&o.Taken, &o.InCase, &o.IsAway, &o.IsPlanned} {
 		if *f == nil {
 			*f = never
 		}
 	}
-	m := &matching{Options: o, old: old, next: next, numbered: next.Register.Edition != "", used: map[string]bool{}}
+	if o.Uses == nil {
+		o.Uses = func(grid.Kind, int) []string { return nil }
+	}
+	m := &matching{Options: o, old: old, next: next, used: map[string]bool{}}
 	m.files = append([]*grid.Region{old}, newestFirst(o.Earlier)...)
 	m.busOwners, m.far, m.parents = map[int]int{}, map[int]bool{}, map[int]int{}
 	if old.ID != next.ID {

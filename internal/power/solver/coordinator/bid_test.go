@@ -36,6 +36,7 @@ func (iv *interval) allBid() bool {
 }
 
 func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	p, w := biddingPool(t), synthetic(t, 2000, 40, 8)
 	if iv := p.solve(t, w.Regions(1)); iv.round > model.ColdSteps+4 || iv.disclosed() {
@@ -61,6 +62,7 @@ func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
 
 // Flat offers in whole steps make many ties, and leave the auction's matrix singular.
 func TestBidsClearOnAwkwardGridsAsOffersChange(t *testing.T) {
+	longtest.Medium(t)
 	t.Parallel()
 	for seed := range longtest.Choose(180, 900) {
 		p, random := biddingPool(t), rand.New(rand.NewPCG(uint64(seed), 9))
@@ -243,7 +245,7 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 		},
 	} {
 		r := resend(t, honest)
-		if change(r); r.ValidateBids() == nil || region.ValidateReport(r, e, false) == nil {
+		if change(r); r.ValidateBids() == nil || region.ValidateReport(r, e) == nil {
 			t.Errorf("a report passed with %s", name)
 		}
 	}
@@ -313,7 +315,7 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 				Signals: model.Signals{SlopeScale: 1, LargestMultiplier: gridtest.Wildly(random, 11), Closing: round%2 == 0, Step: model.BidStep}}
 			answer, err := r.Step(round, basedOn, slice)
 			if err == nil {
-				err = errors.Join(region.ValidateReport(resend(t, answer), e, false), check.Answer(from, slice, resend(t, answer)))
+				err = errors.Join(region.ValidateReport(resend(t, answer), e), check.Answer(from, slice, resend(t, answer)))
 			}
 			if reports = append(reports, answer); err != nil {
 				t.Fatalf("seed %d, round %d: %v", seed, round, err)

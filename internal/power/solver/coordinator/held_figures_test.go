@@ -27,6 +27,7 @@ func wholeMarket(seed uint64, interval int) []*grid.Region {
 // Each region is held at the very boundary values that it signed. Its ends then leave the sums of losses,
 // so its prices may differ by their loss parts, and by nothing else.
 func TestAHeldRegionHasTheFiguresThatItHadWhilePresent(t *testing.T) {
+	longtest.Medium(t)
 	for seed := range longtest.Choose[uint64](16, 200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -109,10 +110,4 @@ func TestAStandInCannotMisstateItsLosses(t *testing.T) {
 			t.Errorf("%s: it passes", name)
 		}
 	}
-	claim := *honest[1].Claim(iv.final)
-	claim.Penalties.Format3 = true
-	if claim.Consistent(&outline) == nil {
-		t.Error("format 3 takes a stand-in that its programs cannot read")
-	}
-	reservingPool().solve(t, lossy(func(r *grid.Region) { r.Penalties.Format3 = true }))
 }
