@@ -43,14 +43,14 @@ paths:
         "503": {$ref: "#/components/responses/Unread"}
     delete:
       operationId: discardInputs
-      summary: Discard all inputs, if they do not fit a new region.json
+      summary: Discard all inputs, if the agent cannot read them
       description: |
-        The agent allows this only while `inputs.problem` advises it. Read the plans first, with GET. The region
+        The agent allows this only while `inputs.problem` advises it. The region
         then sits out until each list in `inputs.awaited` has been given again. A file counts once it has been written anew.
       parameters: [{$ref: "#/components/parameters/region"}]
       responses:
         "204": {description: They are gone.}
-        "400": {description: "The inputs fit the region's file, and stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "400": {description: "The inputs can be read, and stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
@@ -92,12 +92,12 @@ paths:
         "204":
           description: The replicas keep them.
           headers:
-            Tieline-Warning: {description: "One for each reading of telemetry that its unit could not have reached. It is bid unless you put another, or it is far outside the unit's range.", schema: {type: string}}
+            Tieline-Warning: {description: "One for each entry about retired equipment, which does not count, and for each reading of telemetry that its unit could not have reached. That is bid unless you put another, or it is far outside the unit's range.", schema: {type: string}}
         "400": {description: "They are not valid, or the body is over 16 MiB. The last good ones stay.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
-        "409": {description: "The interval has already opened with other data, or the agent's inputs do not fit its region's file.", content: *error}
+        "409": {description: "The interval has already opened with other data, or the agent cannot read its inputs.", content: *error}
         "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond the pool's offer cap or floor, or `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: "Too few replicas have stored the change, or the agent has just started. The change may have been made. Try again.", content: *error}

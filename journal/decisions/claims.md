@@ -1,5 +1,7 @@
 # An input records what it was given for
 
+Format 5 has deleted this: see [inputs by permanent numbers](inputs-by-permanent-numbers.md).
+
 ## The problem
 
 Inputs are kept under numbers, and amendments change what the numbers stand for. Several can wait at once, and any can be undone or postponed.

@@ -1,5 +1,7 @@
 # A reserve number keeps its meaning, and an input of unknown meaning is asked for again
 
+Format 5 has deleted this: see [inputs by permanent numbers](inputs-by-permanent-numbers.md).
+
 ## The problem
 
 Inputs give a reserve product by its place in the pool's list. If an amendment moves it, a file does not show whether its author has renumbered it.

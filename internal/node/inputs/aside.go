@@ -89,25 +89,37 @@ func (c *contents) openQuestions(under Terms, interval uint64) (open []question)
 
 // questionWarnings describes the questions that keep the region out, or will.
 func (s *Store) questionWarnings() (all []string) {
-	next := s.past() + 1
-	when := []uint64{next}
-	for _, q := range s.aside.Questions {
-		when = append(when, max(q.due(), next))
-	}
-	for _, t := range s.outlook.Coming {
-		when = append(when, max(t.From, next))
-	}
-	slices.Sort(when)
-	named := map[string]bool{}
-	for _, n := range slices.Compact(when) {
-		for _, q := range s.openQuestions(s.outlook.At(n), n) {
-			if !named[q.Text] {
-				named[q.Text] = true
-				all = append(all, fmt.Sprintf("the region would sit out interval %d: %v", n, q))
+	named, then := map[string]bool{}, s.copy()
+	for _, p := range s.periods() {
+		terms := s.outlook.At(uint64(p.first))
+		if terms.File != then.notedFile() && terms.Region.Register.Edition == "" { // it may raise more
+			then.rehearse(terms)
+		}
+		when := []uint64{uint64(p.first)}
+		for _, q := range then.aside.Questions {
+			if n := q.due(); uint64(p.first) < n && n <= uint64(p.last) {
+				when = append(when, n)
+			}
+		}
+		slices.Sort(when)
+		for _, n := range slices.Compact(when) {
+			for _, q := range then.openQuestions(terms, n) {
+				if !named[q.Text] {
+					named[q.Text] = true
+					all = append(all, fmt.Sprintf("the region would sit out interval %d: %v", n, q))
+				}
 			}
 		}
 	}
 	return all
+}
+
+// rehearse is for a copy, which it leaves under the next terms.
+func (s *Store) rehearse(next Terms) {
+	o := *s.outlook
+	o.Former, o.Present = o.Present, next
+	s.outlook, s.base, s.rules.RegionFile = &o, next.Region, next.File
+	s.takeFile()
 }
 
 func (c *contents) setAside(a aside) {

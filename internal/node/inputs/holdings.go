@@ -31,6 +31,9 @@ func HoldingsOf(values map[string][]byte, outlookAt func(interval uint64) *Outlo
 	return &Holdings{s, ranOn}, nil
 }
 
+// Outlook is the one under which the copy was read. It must not be modified.
+func (h *Holdings) Outlook() *Outlook { return h.s.outlook }
+
 // Next is the first interval that the copy does not know to have opened.
 func (h *Holdings) Next() uint64 { return h.s.past() + 1 }
 

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,15 @@ func HoldingsIn(party *folder.Party, p *pool.Pool, values map[string][]byte) (*i
 	return inputs.HoldingsOf(values, func(interval uint64) *inputs.Outlook {
 		return inputs.OutlookOf(p.At(interval), party.Config.Party, append([]*folder.RegionVersion{filed}, others...), filed)
 	})
+}
+
+// CheckFiles says why the files in an agent's folder could not be read beside some holdings, if they could not.
+func CheckFiles(party *folder.Party, h *inputs.Holdings) error {
+	contents, err := readAll(party.InputsDir())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, Parse(contents, h.Outlook().Networks(), h.Outlook().Settings).Err)
 }
 
 func lastOfVault(party *folder.Party) (map[string][]byte, error) {

@@ -86,7 +86,37 @@ func (p *Plan) convertInputs() error {
 	}
 	// Files that are beyond a bound must not get in by being judged anew, with a larger jump allowed.
 	trust := spool.Trust(stored[verdictKey] == nil)
+	p.seed, err = plans.Seed(p.party.Region)
+	if err != nil {
+		return err
+	}
 	p.later(func() error { return plant(path, plans, p.party.Region, trust) })
+	return nil
+}
+
+// reviewInputs says what the agent will make of its inputs. It converts those itself, as it first reads its vault.
+func (p *Plan) reviewInputs() error {
+	if p.isReplica() {
+		return nil
+	}
+	read := func() (*inputs.Holdings, error) { return spool.ReadOffline(p.party, p.pool) }
+	if p.seed != nil {
+		read = func() (*inputs.Holdings, error) { return spool.HoldingsIn(p.party, p.pool, p.seed) }
+	}
+	held, err := read()
+	if err != nil { // the replicas have the vault, and the agent will fetch it
+		p.note("Read the agent's warnings once it has started, since %v.", err)
+		return nil
+	}
+	for _, dropped := range held.Dropped() {
+		p.note("Dropped: %s.", dropped)
+	}
+	for _, question := range held.Questions() {
+		p.note("Question: %s.", question)
+	}
+	if err := spool.CheckFiles(p.party, held); err != nil {
+		p.note("The rows that it has taken stay in force, but it will take no file until this is mended: %v.", err)
+	}
 	return nil
 }
 

@@ -23,6 +23,7 @@ type Plan struct {
 	stored map[string][]byte // its store
 	from   int               // the format of that store
 	region *grid.Region      // the file that an agent's roster enrols, as it is to be
+	seed   map[string][]byte // what an agent of format 1 or 2 is to begin its vault with
 
 	writes  []func() error // in order; each is safe to repeat
 	changes machine.Output // to the store, which come last and all at once
@@ -36,6 +37,7 @@ var conversions = []func(*Plan) error{
 	(*Plan).convertStore,
 	(*Plan).noteUnlistedProofs,
 	(*Plan).convertInputs,
+	(*Plan).reviewInputs,
 	(*Plan).rateBranches,
 	(*Plan).deriveVaultKey,
 }
