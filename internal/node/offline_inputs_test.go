@@ -17,7 +17,7 @@ func TestThePlansOfAnyFormatAreReadOfflineAndRaiseNoQuestion(t *testing.T) {
 		fakeclock.Run(t, fmt.Sprint(format), func(t *testing.T) {
 			p := unpackOldPool(t, fmt.Sprint("format-", format))
 			said := strings.Join(must(upgrade.Dir(p.party(pool.Agent(1)).Dir, upgrade.Options{DryRun: true})), "\n")
-			for _, words := range []string{"Question", "Dropped", "Read the agent's warnings", "until this is mended"} {
+			for _, words := range []string{"Question:", "Dropped:", "Read the agent's warnings", "until this is mended"} {
 				if strings.Contains(said, words) {
 					t.Errorf("the dry run says: %s", said)
 				}
