@@ -149,11 +149,11 @@ def encode_member(m):
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
                      listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False) + 2 * ("vault_from" in m) + 4 * ("links" in land)
-                                                                     + 8 * ("gateways" in m) + 16 * ("pledge" in m)]),
+                                                                     + 8 * ("gateways" in m) + 16 * ("pledge" in m) + 32 * ("register" in m)]),
                      vault_entry(m["vault_from"]) if "vault_from" in m else b"", listed(land["links"], link_outline) if "links" in land else b"",
                      listed(m["gateways"]["loads"], lambda g: uint(g["bus"]) + struct.pack(">d", g["mw"])) + listed(m["gateways"].get("lines", []), tie)
                      if "gateways" in m else b"",
-                     listed(m["pledge"].get("ties", [])) if "pledge" in m else b"",
+                     listed(m["pledge"].get("ties", [])) if "pledge" in m else b"", raw(m.get("register", "")),
                      bytes([land.get("phase_shifters", False) + 2 * bool(outside)]),
                      sized(outside.encode()) if outside else b"",
                      *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
@@ -162,7 +162,7 @@ def encode_member(m):
 
 
 def equipment(members: Json, region: int) -> list[Any]:
-    return [members.get(f"agent-{region}", {}).get(k) for k in ("territory", "outside_model", "gateways")]
+    return [members.get(f"agent-{region}", {}).get(k) for k in ("territory", "outside_model", "gateways", "register")]
 
 
 class Roster:

@@ -86,7 +86,7 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err := cmp.Or(checkMarket(p.Newest(), next), checkReserveNumbers(p, next), checkHasStandIns(p.Newest(), next)); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkDirections(p.Newest(), next), c.checkCompensation(p.Newest(), next)); err != nil {
+	if err := cmp.Or(checkDirections(p.Newest(), next), checkNumbersAreKept(p, next), c.checkCompensation(p.Newest(), next)); err != nil {
 		return err
 	}
 	if err := checkStaysHeld(p.Newest(), next); err != nil && !c.AllowRefusals {

@@ -82,7 +82,7 @@ type number struct {
 func poolOptions(p *pool.Pool, inForce *pool.Roster, region int) (o register.Options) {
 	taken := numbersOf(p, p.Newest().Version, func(int) bool { return true })
 	o.Taken = func(k grid.Kind, id int) bool { return taken[number{k, id}] }
-	o.Interfaces = p.Newest().Settings.Market.Interfaces
+	o.Pool, o.Interfaces = p.Founding.Name, p.Newest().Settings.Market.Interfaces
 	// The former owner of what changes hands may have given it up in an amendment that still waits.
 	for _, m := range slices.Concat(p.Newest().Agents, inForce.Agents) {
 		if m.Party.ID != region {

@@ -72,26 +72,3 @@ func checkReserveNumbers(p *pool.Pool, next *pool.Roster) error {
 	}
 	return inputs.CheckReserveNumbers(earlier, next.Settings.Market.ReserveRules)
 }
-
-// checkDirections refuses to turn a tie or a link round. Its interfaces, limits and set points would all change their signs.
-func checkDirections(now, next *pool.Roster) error {
-	ends := map[number][2]int{}
-	for _, m := range now.Agents {
-		for _, f := range equipmentIn(m) {
-			ends[number{f.Kind, f.ID}] = f.At
-		}
-	}
-	for _, m := range next.Agents {
-		for _, f := range equipmentIn(m) {
-			was := ends[number{f.Kind, f.ID}]
-			if was[1] == 0 || f.At[1] == 0 || grid.IsEquivalent(f.ID) { // a line's ends are not public
-				continue
-			}
-			if was[0] == f.At[1] || was[1] == f.At[0] {
-				return fmt.Errorf("%s would turn %s %d round, which has run from bus %d to %d: "+
-					"it must enrol a file from 'tieline pool recut', which keeps each direction", m.Party, f.Kind, f.ID, was[0], was[1])
-			}
-		}
-	}
-	return nil
-}

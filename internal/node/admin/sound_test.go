@@ -2,7 +2,6 @@ package admin
 
 import (
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -84,38 +83,4 @@ func TestNoUnitIsLostBesideGatewaysThatLackTheOutsidesUnits(t *testing.T) {
 	lost := grid.NamedContingency{Name: "unit", Gens: p.Pool.Newest().Agents[0].Territory.Gens[:1]}
 	_, err := pass(t, p, 10, withMarket(grid.Market{Contingencies: grid.Contingencies{Named: []grid.NamedContingency{lost}}}), Checks{})
 	pooltest.WantError(t, err, "lack the units outside the pool")
-}
-
-// Plans, loss points and uneven angle limits go by a tie's direction too, so no new sign on an interface makes it safe.
-func TestNoTieIsTurnedRound(t *testing.T) {
-	for _, id := range []int{0, 1, 1_000_000_002} {
-		p := pooltest.New(4, 2)
-		tie := p.Pool.Newest().Agents[0].Territory.Ties[0]
-		mapped := func(signed int) (m grid.Market) {
-			if id != 0 {
-				m.Interfaces = []grid.Interface{{ID: id, Branches: []int{signed}}}
-			}
-			return m
-		}
-		p.SetMarket(mapped(tie.Branch))
-		now, a, checks := p.Pool.Newest(), turning(p, tie), Checks{AllowRefusals: true}
-		pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would turn branch 2 round")
-		a.Settings = new(now.Settings)
-		a.Settings.Market = mapped(-tie.Branch)
-		pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would turn branch 2 round")
-	}
-}
-
-// turning enrols both ends of one of the first region's ties with that the other way round.
-func turning(p *pooltest.Pool, tie pool.Tie) *pool.Amendment {
-	now := p.Pool.Newest()
-	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: "a new case"}
-	for _, end := range []int{now.Agents[0].Party.ID, tie.Neighbour} {
-		m := *now.Member(pool.Agent(end))
-		m.Territory.Ties = slices.Clone(m.Territory.Ties)
-		turned := &m.Territory.Ties[slices.IndexFunc(m.Territory.Ties, func(t pool.Tie) bool { return t.Branch == tie.Branch })]
-		turned.From, turned.To = tie.To, tie.From
-		a.Enrol = append(a.Enrol, pool.Enrol(p.Pool.Founding.Name, m, p.Secret(m.Party)))
-	}
-	return a
 }

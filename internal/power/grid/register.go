@@ -34,6 +34,8 @@ type Register struct {
 	Edition string `json:"edition,omitempty"`
 	// Serial is higher than that of any file which the region had when this one was made.
 	Serial int `json:"serial,omitempty"`
+	// Pool is the name of the pool whose intervals InputsFrom counts.
+	Pool string `json:"pool,omitempty"`
 	// Follows is the SHA-256, in hex, of the region.json that this file was compared with.
 	// If that has been edited since, nobody has checked that the edit lasts.
 	Follows string `json:"follows,omitempty"`
@@ -102,6 +104,20 @@ func (g *Register) Of(k Kind) *Entries {
 // Entry returns a piece's record. That is blank, but for its ID, if the register has none.
 func (g *Register) Entry(k Kind, id int) Entry {
 	return *cmp.Or(find(*g.Of(k), id), &Entry{ID: id})
+}
+
+// MoveTo is for a file that a new folder enrols. Another pool counts its intervals from 1, and has had no inputs.
+func (g *Register) MoveTo(pool string) {
+	if g.Pool == "" || g.Pool == pool {
+		return
+	}
+	g.Pool = pool
+	for _, k := range Kinds {
+		entries := *g.Of(k)
+		for i := range entries {
+			entries[i].InputsFrom, entries[i].Transferred = 0, false
+		}
+	}
 }
 
 // Of returns the names of one kind. Links have none.

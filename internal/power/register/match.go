@@ -43,7 +43,8 @@ type Options struct {
 	IsPlanned func(k grid.Kind, id int) bool
 	// IsAway reports whether a piece has been in force in the region, and is not now. Its old inputs must not come back.
 	IsAway func(k grid.Kind, id int) bool
-	// From is the first interval in which the next file may be in force.
+	// From is the first interval in which the next file may be in force, in the Pool of that name.
+	Pool string
 	From uint64
 	// SameRows is the operator's word that whatever was in the last case has the same number in this one.
 	SameRows bool
@@ -103,7 +104,7 @@ func Match(old, next *grid.Region, o Options) (Result, error) {
 			return Result{Questions: m.Questions}, m.err
 		}
 	}
-	m.Region.Register.Edition = rand.Text()
+	m.Region.Register.Edition, m.Region.Register.Pool = rand.Text(), o.Pool
 	if err := cmp.Or(m.checkAnswersUsed(), m.Region.Validate(), m.Region.CheckNames(), m.Region.CheckRegister()); err != nil {
 		return Result{}, err
 	}

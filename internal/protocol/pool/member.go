@@ -221,12 +221,6 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	hasVault, hasLinks, hasGateways := m.Vault != nil, len(m.Territory.Links) > 0, len(m.Gateways.Loads) > 0
 	hasPledge, hasRegister := m.Pledge != nil, !m.Register.IsZero()
 	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways, &hasPledge, &hasRegister)
-	if hasRegister {
-		m.Register.Code(c)
-		if m.Register.IsZero() {
-			c.Fail("an empty digest of the register is not left out")
-		}
-	}
 	if hasVault {
 		wire.Ref(c, &m.Vault)
 	}
@@ -241,6 +235,12 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	}
 	if hasPledge {
 		wire.Ref(c, &m.Pledge)
+	}
+	if hasRegister {
+		m.Register.Code(c)
+		if m.Register.IsZero() {
+			c.Fail("an empty digest of the register is not left out")
+		}
 	}
 	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
 		codeText(c, &m.OutsideModel)
