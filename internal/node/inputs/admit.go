@@ -1,10 +1,10 @@
 package inputs
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -13,7 +13,7 @@ import (
 // been checked. next is what the store would hold.
 func (s *Store) admit(interval uint64, stated grid.Inputs, next *contents) error {
 	was, is := s.given[interval], next.given[interval]
-	if limits := differing(was.packed, is.packed); limits.Interfaces != nil || limits.Links != nil {
+	if limits := lists.Differing(was.Packed, is.Packed); limits.Interfaces != nil || limits.Links != nil {
 		if err := s.checkUncrossed(next); err != nil {
 			return err
 		}
@@ -28,37 +28,22 @@ func (s *Store) admit(interval uint64, stated grid.Inputs, next *contents) error
 		return err
 	}
 	_, held := s.given[interval]
-	if held && onlyRemoves(was.packed, is.packed) {
+	if held && onlyRemoves(was.Packed, is.Packed) {
 		return nil // which always has room
 	}
 	return s.checkRoom(next, s.isPlan(interval))
 }
 
-// differing has the lists that are not the same in two sets of inputs: those of is, or else, if it has no entries,
-// those of was.
-func differing(was, is packed) (some grid.Inputs) {
-	for i, l := range lists {
-		switch {
-		case bytes.Equal(was.encoded[i], is.encoded[i]):
-		case len(l.ids(&is.Inputs)) > 0:
-			l.copy(&some, &is.Inputs)
-		default:
-			l.copy(&some, &was.Inputs)
-		}
-	}
-	return some
-}
-
 // checkUncovered holds to the bounds whatever comes into force as an interval's lists are replaced or taken back.
 func (s *Store) checkUncovered(interval uint64, next *contents) error {
-	replaced := onlyLists(s.given[interval].Inputs, differing(s.given[interval].packed, next.given[interval].packed))
-	if s.rules.InputBounds == (grid.InputBounds{}) || interval <= s.past() || countEntries(replaced) == 0 {
+	replaced := lists.Only(s.given[interval].Inputs, lists.Differing(s.given[interval].Packed, next.given[interval].Packed))
+	if s.rules.InputBounds == (grid.InputBounds{}) || interval <= s.past() || lists.CountEntries(replaced) == 0 {
 		return nil
 	}
 	since := s.turnedAwaySince(interval, replaced)
 	s = s.at(interval)
 	was, is := s.inForce(s.base, interval), next.inForce(s.base, interval)
-	changed, n := differing(pack(was), pack(is)), int(interval)
+	changed, n := lists.Differing(lists.Pack(was), lists.Pack(is)), int(interval)
 	if err := s.checkBounds(next.counting(s.base, interval), n, changed, since); err != nil {
 		return err
 	}

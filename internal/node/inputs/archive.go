@@ -4,33 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/inputs/bids"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The agent keeps every write of its vault in files, for good. Not all of them lead to the vault's head: a run may have
-// ended with writes that no replica took, and the vault may have been begun anew. The bids in those were made all
-// the same, so the whole disk is the history. But only the head ever gives inputs that are in force.
-//
-// Every write says how far the intervals and their pruning had come. So an interval is found by bisection, with no index.
-
-// A History reads the writes on an agent's disk. See vault.Reader.
-type History interface {
-	Relist() error
-	Since(isLate func(vault.Write) (late, known bool)) iter.Seq2[vault.Write, error]
-	At(write vault.Ref) (map[string][]byte, error) // the map is the caller's own
-}
-
 // An archive finds an interval in a history.
 type archive struct {
-	history History
+	history bids.History
 	folder  disk.FS
 	wake    func() // has the agent come for what is wanted
 
@@ -40,7 +27,7 @@ type archive struct {
 }
 
 // UseHistory lets the store read intervals long past, and gives it the data folder.
-func (s *Store) UseHistory(history History, folder disk.FS) {
+func (s *Store) UseHistory(history bids.History, folder disk.FS) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.archive = &archive{history: history, folder: folder, wake: s.wakeAgent, unobtainable: map[vault.Ref]bool{}}
@@ -77,72 +64,6 @@ func (a *archive) lacking(status vault.Status, err error) error {
 	return fmt.Errorf("%w: it is still fetching their history from the replicas", ErrUnsure)
 }
 
-// traces say where a disk has an interval.
-type traces struct {
-	// whole has, oldest first, the last write of each chain that has the interval opened and not yet pruned.
-	whole []vault.Ref
-	// cutShort has the last write of each chain that ends just before it opens.
-	cutShort []vault.Ref
-	// before is the write that the first to know of its opening builds on.
-	before vault.Ref
-	pruned bool    // some write has pruned it
-	gaps   []error // among those writes
-}
-
-// isFrom picks the writes that may be about an interval or a later one.
-// A run may know of one opening fewer than the last did, but never of two.
-func isFrom(interval uint64) func(vault.Write) (late, known bool) {
-	return func(w vault.Write) (late, known bool) {
-		p, known := progressOf(w)
-		return p.passed+1 >= interval, known
-	}
-}
-
-func (a *archive) trace(interval uint64) (t traces) {
-	var tip vault.Ref
-	var at progress
-	endChain := func() {
-		switch {
-		case tip.IsZero():
-		case at.passed >= interval:
-			t.whole = append(t.whole, tip)
-		default:
-			t.cutShort = append(t.cutShort, tip)
-		}
-		tip, at = vault.Ref{}, progress{}
-	}
-	for w, err := range a.history.Since(isFrom(interval)) {
-		if err != nil {
-			t.gaps = append(t.gaps, err)
-			continue
-		}
-		if w.Before != tip {
-			endChain()
-		}
-		p, known := progressOf(w)
-		if !known {
-			p = at
-		}
-		if p.pruned >= interval {
-			t.pruned = true
-			break
-		}
-		if at.passed < interval && len(t.whole) == 0 {
-			t.before = w.Before
-		}
-		tip, at = w.Ref, p
-	}
-	endChain()
-	return t
-}
-
-// progressOf fails only for a write of nothing.
-func progressOf(w vault.Write) (p progress, ok bool) {
-	i := slices.IndexFunc(w.Changes, func(c vault.Change) bool { return c.Key == progressKey })
-	ok = i >= 0 && wire.DecodeOwn(w.Changes[i].Value, &p) == nil
-	return p, ok
-}
-
 // contentsAt returns the contents after a write. They may lack what only other intervals than this one need.
 func (a *archive) contentsAt(write vault.Ref, interval uint64) (*contents, error) {
 	values, err := a.history.At(write)
@@ -158,7 +79,7 @@ func (a *archive) contentsAt(write vault.Ref, interval uint64) (*contents, error
 // narrowToBid drops other intervals' lists from a map that has an interval's bid, since a day of plans takes
 // far longer to decode than that. What stays is where listNear looks.
 func narrowToBid(values map[string][]byte, interval uint64) {
-	var m mark
+	var m bids.Mark
 	if encoded := values[keyOf(bidPrefix, interval)]; encoded == nil || wire.DecodeOwn(encoded, &m) != nil || m.Lost {
 		return
 	}
@@ -174,18 +95,18 @@ func narrowToBid(values map[string][]byte, interval uint64) {
 }
 
 // findSavedOnDisk returns the bid of the region's last saved part, and the contents that have it, in whichever chain.
-func (s *Store) findSavedOnDisk() (*contents, *bid) {
+func (s *Store) findSavedOnDisk() (*contents, *bids.Bid) {
 	n, a := s.saved.Covered, s.archive
 	if s.saved.Commitment.IsZero() || a.history.Relist() != nil {
 		return nil, nil
 	}
-	t := a.trace(n)
-	writes := slices.Concat(t.whole, t.cutShort)
+	t := bids.Trace(a.history, n)
+	writes := slices.Concat(t.Whole, t.CutShort)
 	// A run that had just rejoined may have written nothing for some intervals before its bid.
-	if !t.before.IsZero() {
-		writes = append(writes, t.before)
-	} else if s.hasLeft && len(writes) == 0 && !t.pruned {
-		writes = a.lastWrites(n)
+	if !t.Before.IsZero() {
+		writes = append(writes, t.Before)
+	} else if s.hasLeft && len(writes) == 0 && !t.Pruned {
+		writes = bids.LastWrites(a.history, n)
 	}
 	for _, write := range writes {
 		if c, err := a.contentsAt(write, n); err == nil { // otherwise a read of the interval will look again
@@ -195,17 +116,4 @@ func (s *Store) findSavedOnDisk() (*contents, *bid) {
 		}
 	}
 	return nil, nil
-}
-
-// lastWrites is for a disk that ends well before an interval. It returns the last write of each of the newest chains.
-func (a *archive) lastWrites(interval uint64) (tips []vault.Ref) {
-	for back := uint64(1); len(tips) == 0 && interval > 0; back *= 2 {
-		interval -= min(back, interval)
-		for w, err := range a.history.Since(isFrom(interval)) {
-			if err == nil {
-				tips = append(slices.DeleteFunc(tips, func(tip vault.Ref) bool { return tip == w.Before }), w.Ref)
-			}
-		}
-	}
-	return tips
 }

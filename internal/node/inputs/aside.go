@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -34,18 +35,18 @@ type aside struct {
 // A question is about an input that could be neither kept nor dropped without a guess.
 // The region sits out from its interval, until it has been taken back or given again.
 type question struct {
-	topic
-	Source   string   `json:"source"`
-	Interval uint64   `json:"interval"`
-	From     uint64   `json:"from,omitempty"` // if it arises only later, with a file that is to come
-	Figures  []string `json:"figures"`        // that it states: see schedule.Figure
-	Or       []topic  `json:"or,omitempty"`   // what else it may be meant for
-	Text     string   `json:"text"`
+	lists.Topic
+	Source   string        `json:"source"`
+	Interval uint64        `json:"interval"`
+	From     uint64        `json:"from,omitempty"` // if it arises only later, with a file that is to come
+	Figures  []string      `json:"figures"`        // that it states: see schedule.Figure
+	Or       []lists.Topic `json:"or,omitempty"`   // what else it may be meant for
+	Text     string        `json:"text"`
 }
 
 func (q question) due() uint64 { return max(q.Interval, q.From, 1) }
 
-func (q question) meant() []topic { return append([]topic{q.topic}, q.Or...) }
+func (q question) meant() []lists.Topic { return append([]lists.Topic{q.Topic}, q.Or...) }
 
 func (q question) String() string {
 	var names []string
@@ -58,11 +59,11 @@ func (q question) String() string {
 // isOpen reports whether some terms have anything that the input may be meant for, and that lacks an input as late.
 func (q question) isOpen(under Terms, newest func() map[schedule.Figure]int) bool {
 	for _, t := range q.meant() {
-		if !t.subject().countsIn(under.Region, q.Interval) || !t.isBoughtUnder(under.Reserves) {
+		if !t.Subject().CountsIn(under.Region, q.Interval) || !t.IsBoughtUnder(under.Reserves) {
 			continue
 		}
 		for _, name := range q.Figures {
-			figure := schedule.Figure{Name: name, Noun: t.subject().noun, IDs: t.IDs}
+			figure := schedule.Figure{Name: name, Noun: t.Subject().Noun, IDs: t.IDs}
 			if uint64(newest()[figure]) < q.due() {
 				return true
 			}
@@ -79,7 +80,7 @@ func (c *contents) openQuestions(under Terms, interval uint64) (open []question)
 	newest := sync.OnceValue(func() map[schedule.Figure]int { return c.everything().Newest(int(interval)) })
 	standing := c.aside.standingIn(under.Region)
 	for _, q := range c.aside.Questions {
-		edited := q.Source == fromRegion && !slices.Contains(lists[q.List].topics(&standing), q.IDs)
+		edited := q.Source == fromRegion && !slices.Contains(lists.All[q.List].Topics(&standing), q.IDs)
 		if q.due() <= interval && !edited && q.isOpen(under, newest) {
 			open = append(open, q)
 		}
@@ -124,7 +125,7 @@ func (s *Store) rehearse(next Terms) {
 
 func (c *contents) setAside(a aside) {
 	c.aside = a
-	if len(a.Rows)+countEntries(a.Standing)+len(a.Dropped)+len(a.Questions) == 0 {
+	if len(a.Rows)+lists.CountEntries(a.Standing)+len(a.Dropped)+len(a.Questions) == 0 {
 		c.forget(asideKey)
 		return
 	}
@@ -141,22 +142,22 @@ func (c *contents) dropQuestions(moot func(question) bool) {
 // takeBack ends the questions about some lists of a request, which have been replaced or deleted.
 func (c *contents) takeBack(interval uint64, names []string) {
 	c.dropQuestions(func(q question) bool {
-		return q.Source == fromRequest && q.Interval == interval && slices.Contains(names, lists[q.List].name)
+		return q.Source == fromRequest && q.Interval == interval && slices.Contains(names, lists.All[q.List].Name)
 	})
 }
 
 // forgetAnswered is for a prune. An answer for an interval that is past can no longer be taken back.
 func (s *Store) forgetAnswered() {
-	if a := s.aside; a.Dropped != nil && s.pruned > a.Since+noticeIntervals {
+	if a := s.aside; a.Dropped != nil && s.Pruned > a.Since+noticeIntervals {
 		a.Dropped = nil
 		s.setAside(a)
 	}
-	newest := sync.OnceValue(func() map[schedule.Figure]int { return s.everything().Newest(int(s.pruned)) })
+	newest := sync.OnceValue(func() map[schedule.Figure]int { return s.everything().Newest(int(s.Pruned)) })
 	s.dropQuestions(func(q question) bool {
-		mayComeBack := slices.ContainsFunc(q.meant(), func(t topic) bool {
-			return !t.subject().isIn(s.base) || !t.isBoughtUnder(s.outlook.Present.Reserves)
+		mayComeBack := slices.ContainsFunc(q.meant(), func(t lists.Topic) bool {
+			return !t.Subject().IsIn(s.base) || !t.IsBoughtUnder(s.outlook.Present.Reserves)
 		})
-		return q.due() <= s.pruned && !mayComeBack && !q.isOpen(s.outlook.Present, newest)
+		return q.due() <= s.Pruned && !mayComeBack && !q.isOpen(s.outlook.Present, newest)
 	})
 }
 
@@ -168,30 +169,10 @@ func (a aside) withoutRows(rows schedule.Rows) schedule.Rows {
 	rows = maps.Clone(rows)
 	for n, old := range a.Rows {
 		if in, has := rows[int(n)]; has {
-			_, rows[int(n)] = split(in, old)
+			_, rows[int(n)] = lists.Split(in, old)
 		}
 	}
 	return rows
-}
-
-// split parts an interval's inputs into those that are among some others, and the rest. The rest states the same lists.
-func split(in, others grid.Inputs) (among, rest grid.Inputs) {
-	isAmong := map[topic]bool{}
-	for _, e := range entriesOf(0, in) {
-		isAmong[e.topic] = e.isAmong(others)
-	}
-	among = sift(in, func(t topic) bool { return isAmong[t] })
-	rest = sift(in, func(t topic) bool { return !isAmong[t] })
-	return withoutEmptyLists(among), rest
-}
-
-func withoutEmptyLists(in grid.Inputs) (some grid.Inputs) {
-	for _, l := range lists {
-		if len(l.ids(&in)) > 0 {
-			l.copy(&some, &in)
-		}
-	}
-	return some
 }
 
 // forgetRemovedRows is for files that have been taken. A row that they have dropped needs no answer.
@@ -202,12 +183,12 @@ func (c *contents) forgetRemovedRows(f Files) {
 	a, left := c.aside, map[uint64]grid.Inputs{}
 	for n, old := range a.Rows {
 		filed := f.Rows[int(n)]
-		for _, l := range lists {
-			if _, offered := f.Sources[l.name]; !offered {
-				l.copy(&filed, &old)
+		for _, l := range lists.All {
+			if _, offered := f.Sources[l.Name]; !offered {
+				l.Copy(&filed, &old)
 			}
 		}
-		if kept, _ := split(old, filed); countEntries(kept) > 0 {
+		if kept, _ := lists.Split(old, filed); lists.CountEntries(kept) > 0 {
 			left[n] = kept
 		}
 	}
@@ -215,7 +196,7 @@ func (c *contents) forgetRemovedRows(f Files) {
 	c.setAside(a)
 	c.dropQuestions(func(q question) bool {
 		rows := left[q.Interval]
-		return q.Source == fromFile && !slices.Contains(lists[q.List].topics(&rows), q.IDs)
+		return q.Source == fromFile && !slices.Contains(lists.All[q.List].Topics(&rows), q.IDs)
 	})
 }
 
@@ -232,8 +213,8 @@ func standingFigures(r *grid.Region) (in grid.Inputs) {
 
 // standingIn returns the figures that have been set aside, and that a file still has.
 func (a aside) standingIn(r *grid.Region) (in grid.Inputs) {
-	if countEntries(a.Standing) > 0 {
-		in, _ = split(standingFigures(r), a.Standing)
+	if lists.CountEntries(a.Standing) > 0 {
+		in, _ = lists.Split(standingFigures(r), a.Standing)
 	}
 	return in
 }
@@ -242,7 +223,7 @@ func (a aside) standingIn(r *grid.Region) (in grid.Inputs) {
 // The file cannot be sifted, since a bid names it by its digest.
 func (a aside) overStanding(r *grid.Region, in grid.Inputs) grid.Inputs {
 	none := a.standingIn(r)
-	if countEntries(none) == 0 {
+	if lists.CountEntries(none) == 0 {
 		return in
 	}
 	for i := range none.Reserves {

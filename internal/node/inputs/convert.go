@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -59,7 +60,7 @@ type ruling struct {
 	ask    bool
 	from   uint64 // the first interval in which the question arises
 	why    string
-	or     []topic
+	or     []lists.Topic
 	reread bool // its file names its equipment, and is to be read again
 }
 
@@ -72,21 +73,21 @@ func (c *contents) settleClaims(standing func() *grid.Region, coming []Terms) {
 	}
 	var noted meanings
 	c.noted(meaningsKey, &noted)
-	c.takeOut(standing(), func(source string, e entry) *ruling {
+	c.takeOut(standing(), func(source string, e lists.Entry) *ruling {
 		switch held := claims.of(source, e); held.Standing {
 		case "lapsed":
 			return &ruling{why: "is from before a change of owner or meaning"}
 		case "doubted":
-			return &ruling{ask: true, why: "may be from before a change of meaning", or: held.others(e.topic, noted)}
+			return &ruling{ask: true, why: "may be from before a change of meaning", or: held.others(e.Topic, noted)}
 		case "misread":
 			return &ruling{ask: true, why: "is under a number that has changed its meaning",
-				reread: source == fromFile && c.sources[lists[e.List].name].Unread}
+				reread: source == fromFile && c.sources[lists.All[e.List].Name].Unread}
 		case "early", "away":
 			if source == fromRegion {
 				return &ruling{why: "is for a product or a zone that the pool does not have"}
 			}
-			if noted.of(e.subject()) != nil && e.IDs[1] == 0 {
-				return held.ruleOnOther(e.subject(), coming)
+			if noted.of(e.Subject()) != nil && e.IDs[1] == 0 {
+				return held.ruleOnOther(e.Subject(), coming)
 			}
 		}
 		return nil
@@ -95,35 +96,35 @@ func (c *contents) settleClaims(standing func() *grid.Region, coming []Terms) {
 
 // askAboutChanges is for inputs whose numbers had some meanings, under a file that nobody has matched to those.
 func (s *Store) askAboutChanges(was meanings, claims claims) {
-	is, changes := meaningsOf(s.base), map[subject]*ruling{}
+	is, changes := meaningsOf(s.base), map[lists.Subject]*ruling{}
 	var coming []meanings
 	for _, t := range s.outlook.Coming {
 		coming = append(coming, meaningsOf(t.Region))
 	}
-	s.takeOut(new(grid.Region), func(source string, e entry) *ruling {
-		of := e.subject()
+	s.takeOut(new(grid.Region), func(source string, e lists.Entry) *ruling {
+		of := e.Subject()
 		if held := claims.of(source, e); was.of(of) == nil {
 			return held.ruleAhead(of, append([]meanings{is}, coming...))
 		}
 		if _, known := changes[of]; !known {
 			changes[of] = was.changeOf(of, is)
 		}
-		if lists[e.List].name == "flows" && was.of(of).isTurnedIn(is.of(of)) {
+		if lists.All[e.List].Name == "flows" && was.of(of).isTurnedIn(is.of(of)) {
 			return &ruling{why: "is for a branch that has been turned round"}
 		}
-		return changes[of].about(e.topic)
+		return changes[of].about(e.Topic)
 	})
 	s.askAboutTakenOver(s.gained(was, is, "bus"), s.gained(was, is, "generator"))
 }
 
 // about returns a ruling on a piece of equipment, as it bears on one of its topics.
-func (r *ruling) about(t topic) *ruling {
+func (r *ruling) about(t lists.Topic) *ruling {
 	if r == nil {
 		return nil
 	}
 	on := ruling{ask: r.ask, why: r.why}
 	for _, other := range r.or {
-		on.or = append(on.or, topic{t.List, [2]int{other.IDs[0], t.IDs[1]}})
+		on.or = append(on.or, lists.Topic{List: t.List, IDs: [2]int{other.IDs[0], t.IDs[1]}})
 	}
 	return &on
 }
@@ -150,8 +151,8 @@ func (s *Store) askAboutTakenOver(buses, gens []int) {
 	ask := func(list, figure string, id int) {
 		i, _ := listIndex(list)
 		a.Questions = append(slices.Clip(a.Questions), question{
-			topic: topic{i, [2]int{id}}, Figures: []string{figure},
-			Text: fmt.Sprintf("the region has taken over %s %d, whose %s stayed with its former owner", lists[i].noun, id, list),
+			Topic: lists.Topic{List: i, IDs: [2]int{id}}, Figures: []string{figure},
+			Text: fmt.Sprintf("the region has taken over %s %d, whose %s stayed with its former owner", lists.All[i].Noun, id, list),
 		})
 	}
 	for _, id := range buses {
@@ -169,7 +170,7 @@ func (s *Store) askAboutTakenOver(buses, gens []int) {
 
 // askAboutMovedReserves is for format 3, whose amendments could give a product's or a zone's number to another.
 func (s *Store) askAboutMovedReserves() {
-	history, moved := s.outlook.ReserveHistory, map[subject]bool{}
+	history, moved := s.outlook.ReserveHistory, map[lists.Subject]bool{}
 	for i := 1; i < len(history); i++ {
 		for _, number := range movedReserves(history[:i], history[i]) {
 			moved[number] = true
@@ -178,8 +179,8 @@ func (s *Store) askAboutMovedReserves() {
 	if len(moved) == 0 {
 		return
 	}
-	s.takeOut(s.base, func(_ string, e entry) *ruling {
-		if !slices.ContainsFunc(e.subjects(), func(number subject) bool { return moved[number] }) {
+	s.takeOut(s.base, func(_ string, e lists.Entry) *ruling {
+		if !slices.ContainsFunc(e.Subjects(), func(number lists.Subject) bool { return moved[number] }) {
 			return nil
 		}
 		return &ruling{ask: true, why: "is for a reserve product or zone whose number has changed its meaning"}
@@ -196,9 +197,9 @@ func (s *Store) askAboutUnnamedModel() {
 		return
 	}
 	gateways := s.base.Gateways()
-	s.takeOut(new(grid.Region), func(_ string, e entry) *ruling {
+	s.takeOut(new(grid.Region), func(_ string, e lists.Entry) *ruling {
 		// An enrolment does not say which of its buses were gateways.
-		if lists[e.List].name != "loads" || !hadGateways && !gateways[e.IDs[0]] {
+		if lists.All[e.List].Name != "loads" || !hadGateways && !gateways[e.IDs[0]] {
 			return nil
 		}
 		return &ruling{ask: true, why: "may be a gateway's, under another model of the networks outside the pool"}
@@ -206,15 +207,15 @@ func (s *Store) askAboutUnnamedModel() {
 }
 
 // takeOut sets aside each input that has a ruling, and each of a file's standing figures that has.
-func (c *contents) takeOut(file *grid.Region, rule func(source string, e entry) *ruling) {
-	t := takings{aside: c.aside, past: c.passed, rule: rule, told: map[string]bool{}}
+func (c *contents) takeOut(file *grid.Region, rule func(source string, e lists.Entry) *ruling) {
+	t := takings{aside: c.aside, past: c.Past, rule: rule, told: map[string]bool{}}
 	t.Rows, t.Dropped, t.Questions = maps.Clone(t.Rows), slices.Clone(t.Dropped), slices.Clone(t.Questions)
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {
 		if kept, _, changed := t.part(fromRequest, n, c.given[n].Inputs); changed {
 			c.given = with(c.given, n, newGiven(kept, c.given[n].Aside))
 		}
 	}
-	var filed map[uint64]packed
+	var filed map[uint64]lists.Packed
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.filed))) {
 		kept, taken, changed := t.part(fromFile, n, c.filed[n].Inputs)
 		if !changed {
@@ -223,66 +224,59 @@ func (c *contents) takeOut(file *grid.Region, rule func(source string, e entry) 
 		if filed == nil {
 			filed, t.Rows = maps.Clone(c.filed), with(t.Rows, n, t.Rows[n])
 		}
-		t.Rows[n], filed[n] = joined(t.Rows[n], taken), pack(kept) // an empty list of loads still dates the inputs
+		t.Rows[n], filed[n] = lists.Joined(t.Rows[n], taken), lists.Pack(kept) // an empty list of loads still dates the inputs
 	}
 	if filed != nil {
 		c.file(filed)
 	}
-	_, unruled := split(standingFigures(file), t.Standing)
+	_, unruled := lists.Split(standingFigures(file), t.Standing)
 	_, taken, _ := t.part(fromRegion, 0, unruled)
-	t.Standing = joined(t.Standing, taken)
+	t.Standing = lists.Joined(t.Standing, taken)
 	if len(t.Dropped) > len(c.aside.Dropped) {
-		t.Since = c.passed
+		t.Since = c.Past
 	}
 	c.setAside(t.aside)
-}
-
-func joined(in, more grid.Inputs) grid.Inputs {
-	for _, l := range lists {
-		l.join(&in, &more)
-	}
-	return withoutEmptyLists(in)
 }
 
 // takings are what one call of takeOut has set aside. It goes through each source's inputs from the last to the first.
 type takings struct {
 	aside
 	past uint64
-	rule func(source string, e entry) *ruling
+	rule func(source string, e lists.Entry) *ruling
 	told map[string]bool // the figures whose newest past input has been described
 }
 
 // part returns those of an interval's inputs that stay, and those that are set aside.
 func (t *takings) part(source string, interval uint64, in grid.Inputs) (kept, taken grid.Inputs, changed bool) {
-	rulings := map[topic]*ruling{}
-	for _, e := range entriesOf(interval, in) {
+	rulings := map[lists.Topic]*ruling{}
+	for _, e := range lists.EntriesOf(interval, in) {
 		if r := t.rule(source, e); r != nil {
-			rulings[e.topic] = r
+			rulings[e.Topic] = r
 			t.describe(source, e, r)
 		}
 	}
 	if len(rulings) == 0 {
 		return in, taken, false
 	}
-	kept = sift(in, func(about topic) bool { return rulings[about] == nil })
-	taken = sift(in, func(about topic) bool { return rulings[about] != nil && !rulings[about].reread })
+	kept = lists.Sift(in, func(about lists.Topic) bool { return rulings[about] == nil })
+	taken = lists.Sift(in, func(about lists.Topic) bool { return rulings[about] != nil && !rulings[about].reread })
 	return kept, taken, true
 }
 
 // describe lists an input as dropped, or asks about it, unless a later one has overruled it.
-func (t *takings) describe(source string, e entry, r *ruling) {
-	name := lists[e.List].name
-	if r.reread || name == "telemetry" && e.interval <= t.past {
+func (t *takings) describe(source string, e lists.Entry, r *ruling) {
+	name := lists.All[e.List].Name
+	if r.reread || name == "telemetry" && e.Interval <= t.past {
 		return
 	}
-	alone := withoutEmptyLists(sift(*e.in, func(about topic) bool { return about == e.topic }))
+	alone := lists.WithoutEmpty(lists.Sift(*e.In, func(about lists.Topic) bool { return about == e.Topic }))
 	var stated schedule.Schedule
 	stated.Add(1, alone)
-	q := question{topic: e.topic, Source: source, Interval: e.interval, Or: r.or, From: r.from}
+	q := question{Topic: e.Topic, Source: source, Interval: e.Interval, Or: r.or, From: r.from}
 	for _, f := range sortedFigures(stated.Newest(1)) {
 		q.Figures = append(q.Figures, f.Name)
 	}
-	if key := fmt.Sprint(source, e.topic, q.Figures, r.ask); e.interval <= t.past {
+	if key := fmt.Sprint(source, e.Topic, q.Figures, r.ask); e.Interval <= t.past {
 		if t.told[key] {
 			return
 		}
@@ -290,10 +284,10 @@ func (t *takings) describe(source string, e entry, r *ruling) {
 	}
 	figures, _ := json.Marshal(alone) // valid inputs have an encoding
 	where := map[string]string{
-		fromRequest: fmt.Sprint("the request of interval ", e.interval),
-		fromFile:    fmt.Sprintf("the row of interval %d in %s.csv", e.interval, name),
+		fromRequest: fmt.Sprint("the request of interval ", e.Interval),
+		fromFile:    fmt.Sprintf("the row of interval %d in %s.csv", e.Interval, name),
 	}
-	q.Text = fmt.Sprintf("%s for %v, %s, %s", cmp.Or(where[source], "the figure in region.json"), e.topic, figures, r.why)
+	q.Text = fmt.Sprintf("%s for %v, %s, %s", cmp.Or(where[source], "the figure in region.json"), e.Topic, figures, r.why)
 	// A loss point or a reading is soon given again, and must not keep both ends of a tie out.
 	if !r.ask || name == "flows" || name == "telemetry" {
 		t.Dropped = append(t.Dropped, q.Text+", and does not count; give it again if it still holds")

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/inputs/bids"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -15,21 +16,6 @@ const (
 	// recalledKey has the last interval whose bid has changes that the vault never had.
 	recalledKey = "recalled"
 )
-
-// disclosed is what the file holds.
-type disclosed struct {
-	bid
-	run uint64 // the vault's number for the run that made it
-}
-
-func (d *disclosed) Code(c *wire.Coder) {
-	d.codeWhole(c)
-	wire.Uint(c, &d.run)
-	if c.Unread() > 0 || d.salting != (salting{}) { // format 3 has none
-		wire.Uint(c, &d.salting.Count)
-		wire.Uint(c, &d.salting.Try)
-	}
-}
 
 // Disclosing must be called before the region's data are sent. It stores the open interval's bid, and sends that to the
 // vault. An error is given only once, and is no reason to hold the data back.
@@ -44,7 +30,7 @@ func (s *Store) Disclosing() error {
 	if s.hasUnwrittenBid(s.opened) {
 		s.write()
 	}
-	return s.archive.putDisclosed(&disclosed{*b, s.vault.Run})
+	return s.archive.putDisclosed(&bids.Disclosed{Bid: *b, Run: s.vault.Run})
 }
 
 // recallBid takes up the bid that an earlier run disclosed, in place of the one that this run would make at once.
@@ -55,17 +41,17 @@ func (s *Store) recallBid() {
 		return
 	}
 	d := s.archive.getDisclosed()
-	if d == nil || d.interval != open || s.baseOf(d.RegionFile) == nil {
+	if d == nil || d.Interval != open || s.baseOf(d.RegionFile) == nil {
 		return
 	}
-	if s.book.foundHead.Run > d.run { // a later run did without this bid, and may have confirmed other figures
+	if s.book.foundHead.Run > d.Run { // a later run did without this bid, and may have confirmed other figures
 		return
 	}
 	if made := s.bidOf(s.baseOf(d.RegionFile), open); made.Tags != d.Tags || made.Dated != d.Dated {
 		s.note(recalledKey, open)
 	}
 	d.Doubted = true
-	s.placeSalted(&d.bid, s.unclamped(&d.bid))
+	s.placeSalted(&d.Bid, s.unclamped(&d.Bid))
 }
 
 func (c *contents) lastRecalled() (interval uint64) {
@@ -73,17 +59,17 @@ func (c *contents) lastRecalled() (interval uint64) {
 	return interval
 }
 
-func (a *archive) putDisclosed(d *disclosed) error {
+func (a *archive) putDisclosed(d *bids.Disclosed) error {
 	return disk.Replace(a.folder, disclosedFile, disk.AppendChecksum(wire.Encode(d)))
 }
 
 // getDisclosed returns nil if the file is missing or damaged.
-func (a *archive) getDisclosed() *disclosed {
-	stored, d := disk.ReadUnchecked(a.folder, disclosedFile), new(disclosed)
+func (a *archive) getDisclosed() *bids.Disclosed {
+	stored, d := disk.ReadUnchecked(a.folder, disclosedFile), new(bids.Disclosed)
 	if !disk.ChecksumHolds(stored) || wire.DecodeOwn(stored[:len(stored)-crc32.Size], d) != nil {
 		return nil
 	}
-	if d.decodeLists() != nil {
+	if d.DecodeLists() != nil {
 		return nil
 	}
 	return d

@@ -13,24 +13,26 @@
 //	store.go     the states that a run goes through
 //	contents.go  what the vault holds, and under which keys
 //	book.go      how changes get there, and are confirmed
-//	given.go     requests, and admit.go, room.go and prune.go: which are taken and kept
+//	given.go     requests, and changes.go, admit.go, room.go and prune.go: which are taken and kept
 //	filed.go     files, and cancelled.go: what older ones would undo
 //	waiting.go   far rows for which the vault has no room
+//	outlook.go   the region's next files, until their time
+//	inforce.go   which inputs count under a file, and uncounted.go: how the rest are named
+//	lowered.go   old offers under a lower rating, and arrivals.go: equipment from another owner
 //	bid.go       what an interval opens with, and commitment.go: how the region is bound to that
 //	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas
 //	contest.go   an interval that an earlier run may have bid, in a pool on demand
 //	setup.go     the region's file and the settings, which the vault keeps too
 //	loss.go      a vault that lacks a confirmed change, as count.go, vouch.go or legacy.go may show
-//	format3.go   a run before or after this one that is of the last format's program
-//	read.go      reading back, by lookup.go and archive.go
+//	read.go      reading back, by lookup.go and archive.go, and holdings.go: reading a copy offline
+//	convert.go   the inputs of earlier formats, by earlier_notes.go, and aside.go: those that it takes out
+//	format3.go   a bid that format 3's program made
 //
-// bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the
-// region's next file until its time. inforce.go says which inputs count under a file, and uncounted.go names the rest.
-// lowered.go holds old offers to a lower rating, and arrivals.go awaits the inputs for what another owner had.
-// convert.go reads the inputs of earlier formats, by earlier_notes.go, and aside.go keeps those that it takes out.
-// offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
-// operator should look at.
+// bounds.go, jumps.go and rejected.go hold inputs to what the operator thinks plausible, and offers.go to the pool's
+// cap and floor. warnings.go and telemetry.go say what the operator should look at.
+//
+// What needs no state is in three packages below this one: lists, plausible and bids.
 package inputs
 
 import "time"

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -39,7 +40,7 @@ type meaning struct {
 // meanings are by noun, and then by number.
 type meanings map[string]map[int]*meaning
 
-func (all meanings) of(s subject) *meaning { return all[s.noun][s.id] }
+func (all meanings) of(s lists.Subject) *meaning { return all[s.Noun][s.ID] }
 
 func meaningsOf(r *grid.Region) meanings {
 	all, gateways := meanings{}, r.Gateways()
@@ -162,20 +163,20 @@ func (all meanings) likes(noun string, m *meaning) (ids []int) {
 }
 
 // changeOf rules on the inputs for one of these numbers under other meanings. It is nil if they stay.
-func (was meanings) changeOf(s subject, is meanings) *ruling {
+func (was meanings) changeOf(s lists.Subject, is meanings) *ruling {
 	old, now := was.of(s), is.of(s)
 	r := &ruling{ask: true, why: "is under a number that may have changed its meaning"}
-	if _, registered := s.kind(); !registered {
-		if s.noun == "interface" && now != nil && !isRedrawn(old.At, now.At) {
+	if _, registered := s.Kind(); !registered {
+		if s.Noun == "interface" && now != nil && !isRedrawn(old.At, now.At) {
 			return r
 		}
 		return nil
 	}
-	before, after := was.likes(s.noun, old), is.likes(s.noun, old)
+	before, after := was.likes(s.Noun, old), is.likes(s.Noun, old)
 	for _, id := range after {
-		movedUp := is[s.noun][id].figures == old.figures && slices.Contains(before, id) && was[s.noun][id].figures != old.figures
+		movedUp := is[s.Noun][id].figures == old.figures && slices.Contains(before, id) && was[s.Noun][id].figures != old.figures
 		if movedUp || !slices.Contains(before, id) {
-			r.or = append(r.or, topic{IDs: [2]int{id}})
+			r.or = append(r.or, lists.Topic{IDs: [2]int{id}})
 		}
 	}
 	if len(r.or) > 0 {
@@ -184,10 +185,10 @@ func (was meanings) changeOf(s subject, is meanings) *ruling {
 	if now == nil {
 		return nil
 	}
-	if len(after) < len(before) || !old.isKeptBy(now, s.noun) {
+	if len(after) < len(before) || !old.isKeptBy(now, s.Noun) {
 		return r
 	}
-	if now.Name != "" && slices.ContainsFunc(was.likes(s.noun, now), func(id int) bool { return id != s.id }) {
+	if now.Name != "" && slices.ContainsFunc(was.likes(s.Noun, now), func(id int) bool { return id != s.ID }) {
 		return r // the number has gone to what had another
 	}
 	return nil
@@ -195,7 +196,7 @@ func (was meanings) changeOf(s subject, is meanings) *ruling {
 
 // A claim is format 4's word on all of a topic's inputs from one interval to another.
 type claim struct {
-	topic
+	lists.Topic
 	First    uint64      `json:"first"`
 	Last     uint64      `json:"last"`
 	Standing string      `json:"standing"`
@@ -205,7 +206,7 @@ type claim struct {
 }
 
 // claims are by source.
-type claims map[string]map[topic][]claim
+type claims map[string]map[lists.Topic][]claim
 
 func (c *contents) earlierClaims() claims {
 	all := claims{}
@@ -214,17 +215,17 @@ func (c *contents) earlierClaims() claims {
 		if !c.noted(key, &noted) {
 			continue
 		}
-		all[source] = map[topic][]claim{}
+		all[source] = map[lists.Topic][]claim{}
 		for _, held := range noted {
-			all[source][held.topic] = append(all[source][held.topic], held)
+			all[source][held.Topic] = append(all[source][held.Topic], held)
 		}
 	}
 	return all
 }
 
-func (all claims) of(source string, e entry) claim {
-	for _, held := range all[source][e.topic] {
-		if held.First <= e.interval && e.interval <= held.Last {
+func (all claims) of(source string, e lists.Entry) claim {
+	for _, held := range all[source][e.Topic] {
+		if held.First <= e.Interval && e.Interval <= held.Last {
 			return held
 		}
 	}
@@ -232,25 +233,25 @@ func (all claims) of(source string, e entry) claim {
 }
 
 // others lists what else a doubted input may be meant for.
-func (c claim) others(t topic, noted meanings) (all []topic) {
+func (c claim) others(t lists.Topic, noted meanings) (all []lists.Topic) {
 	if c.Through == 0 || c.For[0] == nil {
 		if c.Or != t.IDs && c.Or != [2]int{} {
-			all = append(all, topic{t.List, c.Or})
+			all = append(all, lists.Topic{List: t.List, IDs: c.Or})
 		}
 		return all
 	}
 	for _, id := range noted.likes("branch", &meaning{At: c.For[0].At}) {
 		if id != t.IDs[0] && c.Or[0] <= id && id <= c.Through {
-			all = append(all, topic{t.List, [2]int{id}})
+			all = append(all, lists.Topic{List: t.List, IDs: [2]int{id}})
 		}
 	}
 	return all
 }
 
 // ruleOnOther rules on an input that was given ahead, under a number that other equipment has.
-func (c claim) ruleOnOther(s subject, coming []Terms) *ruling {
+func (c claim) ruleOnOther(s lists.Subject, coming []Terms) *ruling {
 	for _, t := range coming {
-		if s.isIn(t.Region) && (c.For[0] == nil || c.For[0].isKeptBy(meaningsOf(t.Region).of(s), s.noun)) {
+		if s.IsIn(t.Region) && (c.For[0] == nil || c.For[0].isKeptBy(meaningsOf(t.Region).of(s), s.Noun)) {
 			return &ruling{ask: true, from: t.From, why: "is for equipment that is to take that number from another"}
 		}
 	}
@@ -258,8 +259,8 @@ func (c claim) ruleOnOther(s subject, coming []Terms) *ruling {
 }
 
 // ruleAhead rules on an input for a number that the last file lacked, given the files that are in force or waiting.
-func (c claim) ruleAhead(s subject, files []meanings) *ruling {
-	if _, registered := s.kind(); !registered {
+func (c claim) ruleAhead(s lists.Subject, files []meanings) *ruling {
+	if _, registered := s.Kind(); !registered {
 		return nil
 	}
 	first := slices.IndexFunc(files, func(is meanings) bool { return is.of(s) != nil })
@@ -268,7 +269,7 @@ func (c claim) ruleAhead(s subject, files []meanings) *ruling {
 		return &ruling{ask: true, why: "is from before that equipment left, or another with its number"}
 	case c.Standing != "early":
 		return nil
-	case first < 0 || c.For[0] != nil && !c.For[0].isKeptBy(files[first].of(s), s.noun):
+	case first < 0 || c.For[0] != nil && !c.For[0].isKeptBy(files[first].of(s), s.Noun):
 		return &ruling{why: "is for equipment that no waiting file has"}
 	}
 	return nil

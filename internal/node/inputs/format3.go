@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/inputs/bids"
+	"tieline.dev/tieline/internal/node/inputs/plausible"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
@@ -15,22 +17,22 @@ import (
 func (s *Store) afterFormat3() bool { return s.format == 3 }
 
 // format3Bid is bidUnder, as that program has it.
-func (c *contents) format3Bid(t Terms, interval uint64) *bid {
+func (c *contents) format3Bid(t Terms, interval uint64) *bids.Bid {
 	in := merge(c.files(), c.given, interval).Inputs(t.Region, int(min(interval, grid.MaxID)))
 	if !t.Offers.IsZero() {
 		clamped := map[int]grid.Curve{}
-		for _, g := range offered(t.Region.Gens, in) {
+		for _, g := range plausible.Offered(t.Region.Gens, in) {
 			if curve := t.Offers.Format3Clamp(g); g.InService && curve != nil {
 				clamped[g.ID] = curve
 			}
 		}
-		in = withClamped(t.Region, in, clamped, t.Offers)
+		in = plausible.WithClamped(t.Region, in, clamped, t.Offers)
 	}
-	return newBid(interval, mark{Dated: c.dateOf(interval), RegionFile: t.File}, in)
+	return bids.New(interval, bids.Mark{Dated: c.dateOf(interval), RegionFile: t.File}, in)
 }
 
 // format3BidOf is the bid that it would make of the contents.
-func (s *Store) format3BidOf(interval uint64) *bid {
+func (s *Store) format3BidOf(interval uint64) *bids.Bid {
 	file := s.notedFile()
 	return s.format3Bid(Terms{Region: s.regionOf(&s.contents, file), File: file, Offers: s.offerLimits()}, interval)
 }

@@ -3,6 +3,7 @@ package inputs
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -22,7 +23,7 @@ func HoldingsOf(values map[string][]byte, outlookAt func(interval uint64) *Outlo
 		return nil, err
 	}
 	s := &Store{contents: c, state: current}
-	s.opened, s.committed = s.lastBid().interval, s.passed
+	s.opened, s.committed = s.lastBid().Interval, s.Past
 	s.outlook = outlookAt(s.past() + 1)
 	s.base, s.rules.RegionFile = s.outlook.Present.Region, s.outlook.Present.File
 	ranOn := s.notedFile()
@@ -46,7 +47,7 @@ func (h *Holdings) Requests() schedule.Rows { return rowsOf(h.s.requested()) }
 // Rows has what the files state, by interval.
 func (h *Holdings) Rows() schedule.Rows { return rowsOf(h.s.filed) }
 
-func rowsOf(inputs map[uint64]packed) schedule.Rows {
+func rowsOf(inputs map[uint64]lists.Packed) schedule.Rows {
 	rows := make(schedule.Rows, len(inputs))
 	for n, in := range inputs {
 		rows[int(n)] = in.Inputs

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -13,7 +14,7 @@ import (
 func TestEveryListOfTheInputsIsKnown(t *testing.T) {
 	fields := reflect.VisibleFields(reflect.TypeFor[grid.Inputs]())
 	for i, field := range fields {
-		if len(lists) != len(fields) || field.Tag.Get("json") != lists[i].name+",omitzero" {
+		if len(lists.All) != len(fields) || field.Tag.Get("json") != lists.All[i].Name+",omitzero" {
 			t.Fatalf("%s is not among the lists, or an empty one would not be sent", field.Name)
 		}
 	}

@@ -2,119 +2,36 @@ package inputs
 
 import (
 	"errors"
-	"fmt"
 	"maps"
-	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/node/inputs/lists"
+	"tieline.dev/tieline/internal/node/inputs/plausible"
 )
 
-// A jump is allowed for each interval since the operator last spoke, so that a feed which was down catches up.
-// A mistyped figure that is sent in every interval would then get in at last. So the store remembers each figure that it
-// has turned away, and time does nothing for that one, or for any like it.
+// The store remembers the jumps that it has turned away: see package plausible.
 
 const refusedKey = "refused"
 
-// A figure is one whose jumps are bounded: that of one entry of a list or, with an ID of 0, a sum over the list.
-type figure struct {
-	List string `json:"list"`
-	ID   int    `json:"id"`
-	name string
-}
-
-// A refusal is a jump that was turned away.
-type refusal struct {
-	figure
-	Interval int     `json:"interval"` // the first for which it was
-	Jumps    float64 `json:"jumps"`    // how many were allowed then
-	FromMW   float64 `json:"from_mw"`
-	ToMW     float64 `json:"to_mw"` // the nearest
-}
-
-// A jumpError has all the jumps of one kind that were too far, under their keys, and describes the first.
-type jumpError struct {
-	error
-	refusals map[string]refusal
-}
-
-func (c *contents) refusals() map[string]refusal {
-	all := map[string]refusal{}
+// Refusals implements plausible.Held.
+func (c *contents) Refusals() map[string]plausible.Refusal {
+	all := map[string]plausible.Refusal{}
 	c.noted(refusedKey, &all)
 	return all
 }
 
-// A jump is what an interval does to a figure.
-type jump struct {
-	figure
-	fromMW, toMW float64
-}
-
-func (j jump) String() string {
-	if j.ID == 0 {
-		return j.name
-	}
-	return fmt.Sprint(j.name, " ", j.ID)
-}
-
-func (j jump) key() string {
-	if j.toMW > j.fromMW {
-		return j.String() + " up"
-	}
-	return j.String() + " down"
-}
-
-// checkJumps holds some jumps to the bound that a setting gives for each interval.
-func (s *step) checkJumps(jumps []jump, setting string, boundMW float64) error {
-	jumps = slices.DeleteFunc(jumps, func(j jump) bool { return !exceeds(j.toMW-j.fromMW, boundMW) })
-	if len(jumps) == 0 || s.spoken == 0 {
-		return nil
-	}
-	earlier, failed := s.held.refusals(), jumpError{refusals: map[string]refusal{}}
-	for _, j := range jumps {
-		dated := max(s.dated, s.held.lastInputFor(j.figure, s.dated+1, s.spoken))
-		r := refusal{figure{List: j.List, ID: j.ID}, s.interval, float64(s.interval - dated), j.fromMW, j.toMW}
-		since := fmt.Sprint("interval ", dated)
-		if old, refused := earlier[j.key()]; refused && s.repeats(j, old) {
-			r.Interval, r.Jumps = old.Interval, min(old.Jumps, r.Jumps)
-			since = fmt.Sprintf("such a figure was turned away for interval %d; if it is true, reach it in smaller "+
-				"steps, or raise the bound", old.Interval)
-			if math.Abs(old.ToMW-j.fromMW) < math.Abs(j.toMW-j.fromMW) {
-				r.ToMW = old.ToMW
-			}
-		}
-		if !exceeds((j.toMW-j.fromMW)/r.Jumps, boundMW) {
-			continue
-		}
-		failed.refusals[j.key()] = r
-		if failed.error == nil {
-			failed.error = fmt.Errorf("%v goes from %.10g to %.10g MW, but %s allows %.10g since %s",
-				j, j.fromMW, j.toMW, setting, boundMW*r.Jumps, since)
-		}
-	}
-	if failed.error == nil {
-		return nil
-	}
-	return failed
-}
-
-// repeats reports whether a jump ends nearer to one that was turned away than to where both began,
-// with no good figure in between. One that a mended feed sends is nearer to the last good one, as a rule.
-func (s *step) repeats(j jump, old refusal) bool {
-	alike := j.fromMW == old.FromMW && math.Abs(j.toMW-old.ToMW) < math.Abs(j.toMW-j.fromMW)
-	return alike && s.interval >= old.Interval && s.held.lastInputFor(j.figure, old.Interval, s.interval-1) == 0
-}
-
-// lastInputFor returns the last of the intervals from first to last that has an input for a figure, or 0.
-func (c *contents) lastInputFor(f figure, first, last int) (found int) {
+// LastInputFor implements plausible.Held.
+func (c *contents) LastInputFor(list string, id, first, last int) (found int) {
 	if first > last {
 		return 0
 	}
-	i, _ := listIndex(f.List)
-	for _, source := range []map[uint64]packed{c.requested(), c.filed} {
+	i, _ := listIndex(list)
+	for _, source := range []map[uint64]lists.Packed{c.requested(), c.filed} {
 		for n, in := range source {
 			if int(n) < first || int(n) > last {
 				continue
 			}
-			if ids := lists[i].ids(&in.Inputs); slices.Contains(ids, f.ID) || f.ID == 0 && len(ids) > 0 {
+			if ids := lists.All[i].IDs(&in.Inputs); slices.Contains(ids, id) || id == 0 && len(ids) > 0 {
 				found = max(found, int(n))
 			}
 		}
@@ -124,13 +41,13 @@ func (c *contents) lastInputFor(f figure, first, last int) (found int) {
 
 // noteRefusals stores the jumps for which inputs have just been turned away, if any.
 func (s *Store) noteRefusals(err error) {
-	failed, jumped := errors.AsType[jumpError](err)
+	failed, jumped := errors.AsType[plausible.JumpError](err)
 	if !jumped {
 		return
 	}
-	all := s.refusals()
-	maps.Copy(all, failed.refusals)
-	if !maps.Equal(all, s.refusals()) {
+	all := s.Refusals()
+	maps.Copy(all, failed.Refusals)
+	if !maps.Equal(all, s.Refusals()) {
 		s.note(refusedKey, all)
 		s.write()
 	}

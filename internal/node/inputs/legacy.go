@@ -1,6 +1,9 @@
 package inputs
 
-import "tieline.dev/tieline/internal/protocol/vault"
+import (
+	"tieline.dev/tieline/internal/node/inputs/bids"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
 
 // LineageKey is the one of Plans.Notes that has a Lineage.
 const LineageKey = "lineage"
@@ -40,16 +43,16 @@ func (s *Store) CheckLegacy(l vault.Legacy) {
 	s.forget(LineageKey)
 	switch last := s.lastBid(); {
 	case s.isOlderThanOldPart(last, Saved{Covered: l.Covered, Dated: l.Dated}):
-		s.lose(last.interval, l.Covered)
+		s.lose(last.Interval, l.Covered)
 	case known && own.lacks(l.Revision):
 		s.lose(s.loss().After, s.loss().Through)
 	}
 }
 
 // isOlderThanOldPart is isOlder, for a part of format 1 or 2.
-func (c *contents) isOlderThanOldPart(last *bid, part Saved) bool {
-	if last.interval > 0 {
-		return last.interval < part.Covered // format 2 wrote each bid down before it sealed
+func (c *contents) isOlderThanOldPart(last *bids.Bid, part Saved) bool {
+	if last.Interval > 0 {
+		return last.Interval < part.Covered // format 2 wrote each bid down before it sealed
 	}
 	// In format 1 only the date can tell.
 	return c.dateOf(part.Covered) < part.Dated

@@ -91,7 +91,7 @@ func (c *contents) noteRatings(file *grid.Region) {
 		if held == nil {
 			held = c.everything()
 		}
-		l := lowering{FromMW: max(was.FiledMW[g.ID], was.Lowered[g.ID].FromMW), Past: int(min(c.passed, grid.MaxID))}
+		l := lowering{FromMW: max(was.FiledMW[g.ID], was.Lowered[g.ID].FromMW), Past: int(min(c.Past, grid.MaxID))}
 		if l.addOffersAbove(g, held) {
 			is.Lowered[g.ID] = l
 		}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/bids"
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -12,7 +14,7 @@ func (s *Store) prune() bool {
 	// An interval that has passed without the region may still be given inputs, which then hold for the next bid.
 	settled, missed := s.opened, 0
 	for n := range s.given {
-		if max(s.opened, s.pruned) < n && n <= s.committed {
+		if max(s.opened, s.Pruned) < n && n <= s.committed {
 			missed++
 		}
 	}
@@ -20,14 +22,14 @@ func (s *Store) prune() bool {
 		settled = s.committed
 	}
 	by := settled - min(settled, KeptWhole)
-	if by <= s.pruned {
+	if by <= s.Pruned {
 		return false
 	}
 	last := s.lastBid()
-	s.pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
+	s.Pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
 	dropOverruled(s.given, by)
 	s.forgetAnswered()
-	maps.DeleteFunc(s.bids, func(n uint64, b *bid) bool { return n <= by && n != s.saved.Covered && b != last })
+	maps.DeleteFunc(s.bids, func(n uint64, b *bids.Bid) bool { return n <= by && n != s.saved.Covered && b != last })
 	s.dropNetworks()
 	return true
 }
@@ -80,9 +82,9 @@ func dropOverruled(all map[uint64]given, by uint64) {
 			}),
 		}
 		needed := newest || !dated && !g.Aside // the next Put may build on it, or the inputs date from it
-		if count := countEntries(left); count == 0 && !needed {
+		if count := lists.CountEntries(left); count == 0 && !needed {
 			delete(all, n)
-		} else if count < countEntries(g.Inputs) {
+		} else if count < lists.CountEntries(g.Inputs) {
 			all[n] = newGiven(left, g.Aside)
 		}
 		newest, dated = false, dated || !g.Aside

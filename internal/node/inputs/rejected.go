@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -59,8 +60,8 @@ func (s *Store) reviewProvisional() {
 func (s *Store) digest(sources map[string]Source) []byte {
 	h := sha256.New()
 	_ = json.NewEncoder(h).Encode([]any{s.rules.InputBounds, s.base})
-	for _, l := range lists {
-		fmt.Fprintln(h, sources[l.name].Digest)
+	for _, l := range lists.All {
+		fmt.Fprintln(h, sources[l.Name].Digest)
 	}
 	return h.Sum(nil)
 }
@@ -131,7 +132,7 @@ func (s *Store) bridge(good, files *schedule.Schedule) *schedule.Schedule {
 	}
 	if len(s.filed) > 0 {
 		bid := s.lastBid()
-		bridged.Add(int(max(bid.Dated, 1)), onlyLists(bid.Inputs, good.Inputs(s.base, grid.MaxID)))
+		bridged.Add(int(max(bid.Dated, 1)), lists.Only(bid.Inputs, good.Inputs(s.base, grid.MaxID)))
 		add(good, s.past()+1)
 	}
 	add(files, grid.MaxID)

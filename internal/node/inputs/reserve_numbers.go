@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -14,23 +15,23 @@ func CheckReserveNumbers(earlier []grid.ReserveRules, next grid.ReserveRules) er
 	if moved := movedReserves(earlier, next); len(moved) > 0 {
 		return fmt.Errorf("reserve %v would stand for another %s than it has, and every region's inputs go by that number: "+
 			"keep each in its place, even one that nobody is to owe any more, and add new ones after all of those",
-			moved[0], moved[0].noun)
+			moved[0], moved[0].Noun)
 	}
 	return nil
 }
 
 // movedReserves lists the numbers that next gives another meaning than they last had.
-func movedReserves(earlier []grid.ReserveRules, next grid.ReserveRules) (moved []subject) {
+func movedReserves(earlier []grid.ReserveRules, next grid.ReserveRules) (moved []lists.Subject) {
 	var last grid.ReserveRules
 	for _, r := range earlier {
 		last.Products = append(slices.Clone(r.Products), last.Products[min(len(r.Products), len(last.Products)):]...)
 		last.Zones = append(slices.Clone(r.Zones), last.Zones[min(len(r.Zones), len(last.Zones)):]...)
 	}
 	for _, id := range movedAmong(last.Products, next.Products, isSameProduct, isRevisedProduct) {
-		moved = append(moved, subject{"product", id})
+		moved = append(moved, lists.Subject{Noun: "product", ID: id})
 	}
 	for _, id := range movedAmong(last.Zones, next.Zones, slices.Equal, isRedrawn) {
-		moved = append(moved, subject{"zone", id})
+		moved = append(moved, lists.Subject{Noun: "zone", ID: id})
 	}
 	return moved
 }

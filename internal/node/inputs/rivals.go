@@ -2,9 +2,9 @@ package inputs
 
 import (
 	"maps"
-	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/bids"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -20,32 +20,19 @@ const (
 	presumedPrefix = "presumed/"
 )
 
-type rivals []*bid
-
-func (r *rivals) Code(c *wire.Coder) {
-	wire.Each(c, (*[]*bid)(r), math.MaxInt16, func(c *wire.Coder, b **bid) {
-		if *b == nil {
-			*b = new(bid)
-		}
-		(*b).codeWhole(c)
-		wire.Uint(c, &(*b).salting.Count)
-		wire.Uint(c, &(*b).salting.Try)
-	})
-}
-
 // bidsIn lists those of an interval whose lists are known.
-func (c *contents) bidsIn(interval uint64) (all rivals) {
+func (c *contents) bidsIn(interval uint64) (all bids.Rivals) {
 	if stored := c.notes[keyOf(rivalPrefix, interval)]; stored != nil && wire.DecodeOwn(stored, &all) != nil {
 		all = nil
 	}
-	all = slices.DeleteFunc(all, func(b *bid) bool { return b.decodeLists() != nil })
+	all = slices.DeleteFunc(all, func(b *bids.Bid) bool { return b.DecodeLists() != nil })
 	if b := c.bids[interval]; b != nil && !b.Lost {
 		all = slices.Insert(all, 0, b)
 	}
 	return all
 }
 
-func (c *contents) setRivals(interval uint64, r rivals) {
+func (c *contents) setRivals(interval uint64, r bids.Rivals) {
 	if key := keyOf(rivalPrefix, interval); len(r) > 0 {
 		c.notes = with(c.notes, key, wire.Encode(&r))
 	} else {
@@ -87,7 +74,7 @@ func (c *contents) dropBidNotes() {
 	maps.DeleteFunc(c.notes, func(key string, _ []byte) bool {
 		prefix, n, _ := splitKey(key)
 		ofBid := slices.Contains([]string{rivalPrefix, savedPrefix, saltPrefix, presumedPrefix}, prefix)
-		return ofBid && n <= c.pruned && c.bids[n] == nil
+		return ofBid && n <= c.Pruned && c.bids[n] == nil
 	})
 }
 
@@ -107,16 +94,16 @@ func (s *Store) presumeBid() {
 	s.addRival(s.presumed(open))
 }
 
-func (c *contents) addRival(b *bid) {
-	c.setRivals(b.interval, append(slices.DeleteFunc(c.bidsIn(b.interval), b.sameAs), b))
+func (c *contents) addRival(b *bids.Bid) {
+	c.setRivals(b.Interval, append(slices.DeleteFunc(c.bidsIn(b.Interval), b.SameAs), b))
 }
 
-func (s *Store) presumed(interval uint64) *bid {
+func (s *Store) presumed(interval uint64) *bids.Bid {
 	b := s.bidOf(s.regionOf(&s.contents, s.notedFile()), interval)
 	s.salt(b)
 	// A vault does not say that its last change was confirmed. But that came before the opening, or it would have the bid.
 	if s.markedCount().Opened < interval {
-		b.salting = s.saltingFor(b, s.count().Made, silent)
+		b.Salting = s.sealer().SaltingFor(b, s.count().Made, bids.Silent)
 	}
 	return b
 }
@@ -125,21 +112,21 @@ func (s *Store) presumed(interval uint64) *bid {
 // the agent its last commitment. So it keeps the likeliest bid, and says so to whoever reads that: see Interval.Inferred.
 func (s *Store) settleUnseen() {
 	last := s.lastBid()
-	if last.interval == 0 || last.interval >= s.committed {
+	if last.Interval == 0 || last.Interval >= s.committed {
 		return
 	}
 	// Had a bid on the new equipment been saved, the region would be held at that.
-	all := s.bidsIn(last.interval)
-	if i := slices.IndexFunc(all, func(b *bid) bool { return b.RegionFile != last.RegionFile }); i >= 0 {
+	all := s.bidsIn(last.Interval)
+	if i := slices.IndexFunc(all, func(b *bids.Bid) bool { return b.RegionFile != last.RegionFile }); i >= 0 {
 		s.keep(all[i])
-		onOtherFile := func(b *bid) bool { return b.RegionFile != all[i].RegionFile }
-		s.setRivals(last.interval, slices.DeleteFunc(s.bidsIn(last.interval)[1:], onOtherFile))
+		onOtherFile := func(b *bids.Bid) bool { return b.RegionFile != all[i].RegionFile }
+		s.setRivals(last.Interval, slices.DeleteFunc(s.bidsIn(last.Interval)[1:], onOtherFile))
 		return
 	}
-	wasTakingPart := last.interval == s.passed && last.RegionFile == s.notedFile() && !last.RegionFile.IsZero()
-	if s.state == unchecked && wasTakingPart && s.loss().Restated == nil && !s.awaitsDemand(last.interval+1) {
-		s.keep(s.presumed(last.interval + 1))
-		s.note(keyOf(presumedPrefix, last.interval+1), true)
+	wasTakingPart := last.Interval == s.Past && last.RegionFile == s.notedFile() && !last.RegionFile.IsZero()
+	if s.state == unchecked && wasTakingPart && s.loss().Restated == nil && !s.awaitsDemand(last.Interval+1) {
+		s.keep(s.presumed(last.Interval + 1))
+		s.note(keyOf(presumedPrefix, last.Interval+1), true)
 	}
 }
 
@@ -150,7 +137,7 @@ func (c *contents) infers(interval uint64) bool {
 
 // findSaved returns the bid of the region's last saved part, if some contents have it or can make it again.
 // They can if a run died before it wrote its bid down, since it wrote nothing later either.
-func (s *Store) findSaved(c *contents) *bid {
+func (s *Store) findSaved(c *contents) *bids.Bid {
 	n := s.saved.Covered
 	if b := s.opener(s.saved.Commitment, c, c.bidsIn(n)...); b != nil {
 		return b
@@ -177,9 +164,9 @@ func (s *Store) findSaved(c *contents) *bid {
 }
 
 // opener returns the one among some bids of the contents that opens a commitment, or nil.
-func (s *Store) opener(commitment pool.Hash, c *contents, bids ...*bid) *bid {
+func (s *Store) opener(commitment pool.Hash, c *contents, bids ...*bids.Bid) *bids.Bid {
 	for _, b := range bids {
-		if found := s.saltedFor(commitment, b, c.count().Made); found != nil {
+		if found := s.sealer().SaltedFor(commitment, b, c.count().Made); found != nil {
 			return found
 		}
 	}

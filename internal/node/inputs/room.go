@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
@@ -33,7 +34,7 @@ func (s *Store) checkRoom(next *contents, plans bool) error {
 		if n > s.past() {
 			ahead++
 		}
-		for _, encoded := range g.encoded {
+		for _, encoded := range g.Encoded {
 			givenBytes += len(encoded)
 		}
 	}
@@ -58,7 +59,7 @@ func (s *Store) checkRoom(next *contents, plans bool) error {
 // revisions counts how often each list has been changed since an interval passed, while the quota is nearly used up.
 type revisions struct {
 	past   uint64
-	counts [listCount]int
+	counts [lists.Count]int
 }
 
 // ration keeps the last of the quota from a feed that revises the coming interval without end.
@@ -78,19 +79,19 @@ func (s *Store) ration(next *contents) error {
 		after.counts[i]++
 		if after.counts[i] > scarceRevisions {
 			return fmt.Errorf("%w: its quota at the replicas is nearly used up, so the %s can be changed only %d times "+
-				"in an interval; send them less often, or raise --vault-quota-mib", ErrTooMany, lists[i].name, scarceRevisions)
+				"in an interval; send them less often, or raise --vault-quota-mib", ErrTooMany, lists.All[i].Name, scarceRevisions)
 		}
 	}
 	s.revisions = after
 	return nil
 }
 
-func (c *contents) changedLists(next *contents) (changed [listCount]bool) {
-	for _, source := range [][2]map[uint64]packed{{c.requested(), next.requested()}, {c.filed, next.filed}} {
+func (c *contents) changedLists(next *contents) (changed [lists.Count]bool) {
+	for _, source := range [][2]map[uint64]lists.Packed{{c.requested(), next.requested()}, {c.filed, next.filed}} {
 		was := source[0]
 		for n, in := range source[1] {
-			for i, encoded := range in.encoded {
-				changed[i] = changed[i] || encoded != nil && !bytes.Equal(encoded, was[n].encoded[i])
+			for i, encoded := range in.Encoded {
+				changed[i] = changed[i] || encoded != nil && !bytes.Equal(encoded, was[n].Encoded[i])
 			}
 		}
 	}
@@ -131,36 +132,36 @@ func running(r *grid.Region, in grid.Inputs) (all []bool) {
 }
 
 // onlyRemoves reports whether each list that differs has lost entries, or has gone.
-func onlyRemoves(was, is packed) bool {
-	for i := range lists {
-		if !bytes.Equal(was.encoded[i], is.encoded[i]) && !isShorter(was, is, i) {
+func onlyRemoves(was, is lists.Packed) bool {
+	for i := range lists.All {
+		if !bytes.Equal(was.Encoded[i], is.Encoded[i]) && !isShorter(was, is, i) {
 			return false
 		}
 	}
 	return true
 }
 
-func isShorter(was, is packed, list int) bool {
-	ids := lists[list].ids
-	return is.encoded[list] == nil || len(is.encoded[list]) < len(was.encoded[list]) && len(ids(&is.Inputs)) < len(ids(&was.Inputs))
+func isShorter(was, is lists.Packed, list int) bool {
+	ids := lists.All[list].IDs
+	return is.Encoded[list] == nil || len(is.Encoded[list]) < len(was.Encoded[list]) && len(ids(&is.Inputs)) < len(ids(&was.Inputs))
 }
 
 // withoutNewPlans returns some files' rows, but for far intervals those that the store has, unless they are fewer.
-func (s *Store) withoutNewPlans(filed map[uint64]packed) map[uint64]packed {
+func (s *Store) withoutNewPlans(filed map[uint64]lists.Packed) map[uint64]lists.Packed {
 	near := maps.Clone(filed)
 	for n, rows := range filed {
 		if !s.isPlan(n) {
 			continue
 		}
 		held := s.filed[n]
-		for i, l := range lists {
+		for i, l := range lists.All {
 			if !isShorter(held, rows, i) {
-				l.copy(&rows.Inputs, &held.Inputs)
-				rows.encoded[i] = held.encoded[i]
+				l.Copy(&rows.Inputs, &held.Inputs)
+				rows.Encoded[i] = held.Encoded[i]
 			}
 		}
 		near[n] = rows
-		if countEntries(rows.Inputs) == 0 {
+		if lists.CountEntries(rows.Inputs) == 0 {
 			delete(near, n)
 		}
 	}
@@ -175,12 +176,12 @@ func sizeBytes(values map[string][]byte) (total int) {
 }
 
 // filePartly puts some of the files' rows in place of all, and marks each file that has more.
-func (c *contents) filePartly(some map[uint64]packed) {
+func (c *contents) filePartly(some map[uint64]lists.Packed) {
 	for n, all := range c.filed {
-		for i, l := range lists {
-			if source := c.sources[l.name]; !bytes.Equal(all.encoded[i], some[n].encoded[i]) {
+		for i, l := range lists.All {
+			if source := c.sources[l.Name]; !bytes.Equal(all.Encoded[i], some[n].Encoded[i]) {
 				source.Partial, source.LacksFrom = true, min(n, cmp.Or(source.LacksFrom, n))
-				c.sources = with(c.sources, l.name, source)
+				c.sources = with(c.sources, l.Name, source)
 			}
 		}
 	}
@@ -190,9 +191,9 @@ func (c *contents) filePartly(some map[uint64]packed) {
 // partlyFiled says which files have rows that the vault lacks, and why. It is empty if none has.
 func (c *contents) partlyFiled() string {
 	var names []string
-	for _, l := range lists {
-		if c.sources[l.name].Partial {
-			names = append(names, l.name+".csv")
+	for _, l := range lists.All {
+		if c.sources[l.Name].Partial {
+			names = append(names, l.Name+".csv")
 		}
 	}
 	if names == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 
+	"tieline.dev/tieline/internal/node/inputs/bids"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -31,15 +32,15 @@ type Plans struct {
 
 // Seed is what the region's vault is to begin with.
 func (p Plans) Seed(base *grid.Region) (map[string][]byte, error) {
-	c := contents{given: map[uint64]given{}, bids: map[uint64]*bid{}, notes: p.Notes}
-	c.progress = progress{p.Pruned, p.Pruned}
+	c := contents{given: map[uint64]given{}, bids: map[uint64]*bids.Bid{}, notes: p.Notes}
+	c.Progress = bids.Progress{Pruned: p.Pruned, Past: p.Pruned}
 	c = c.withFiles(p.Files)
 	for n, in := range p.Given {
 		c.given[n] = newGiven(in, p.Aside[n])
 	}
 	for n, in := range p.Bids {
-		m := mark{Dated: cmp.Or(p.Dated[n], c.dateOf(n)), Lost: in == nil}
-		c.bids[n] = newBid(n, m, *cmp.Or(in, new(grid.Inputs)))
+		m := bids.Mark{Dated: cmp.Or(p.Dated[n], c.dateOf(n)), Lost: in == nil}
+		c.bids[n] = bids.New(n, m, *cmp.Or(in, new(grid.Inputs)))
 	}
 	c.note(steppedKey, p.Last)
 	if p.Lost {
@@ -47,7 +48,7 @@ func (p Plans) Seed(base *grid.Region) (map[string][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.note(lossKey, newLoss(0, c.lastBid().interval, feeds))
+		c.note(lossKey, newLoss(0, c.lastBid().Interval, feeds))
 	}
 	values := c.values()
 	maps.Copy(values, c.rows.values)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -20,7 +21,7 @@ func loadAt(bus int) schedule.Figure {
 	return schedule.Figure{Name: "load", Noun: "bus", IDs: [2]int{bus}}
 }
 
-func subjectOf(f schedule.Figure) subject { return subject{f.Noun, f.IDs[0]} }
+func subjectOf(f schedule.Figure) lists.Subject { return lists.Subject{Noun: f.Noun, ID: f.IDs[0]} }
 
 func sortedFigures(newest map[schedule.Figure]int) []schedule.Figure {
 	return slices.SortedFunc(maps.Keys(newest), func(a, b schedule.Figure) int {
@@ -37,22 +38,22 @@ func (s *Store) uncounted(held *schedule.Schedule, p period) (all []string) {
 	}
 	planned := held.Newest(p.last)
 	for _, f := range sortedFigures(planned) {
-		if of, n := subjectOf(f), planned[f]; !of.isIn(r) && n >= sentFrom {
+		if of, n := subjectOf(f), planned[f]; !of.IsIn(r) && n >= sentFrom {
 			all = append(all, fmt.Sprintf("the %s of interval %d for %s does not count, since the region does not "+
-				"have that then", f.Name, n, of.labelIn(r)))
+				"have that then", f.Name, n, of.LabelIn(r)))
 		}
 	}
 	for _, newest := range []map[schedule.Figure]int{held.Newest(p.first), planned} {
 		for _, f := range sortedFigures(newest) {
 			of, n := subjectOf(f), uint64(newest[f])
-			from := of.entryIn(r).InputsFrom
-			if !of.isIn(r) || n >= from || s.past() >= from+noticeIntervals {
+			from := of.EntryIn(r).InputsFrom
+			if !of.IsIn(r) || n >= from || s.past() >= from+noticeIntervals {
 				continue
 			}
 			if f.Name != "telemetry" || n >= uint64(p.first) {
 				all = append(all, fmt.Sprintf("the %s of interval %d for %s is from before a change of owner or meaning, "+
 					"and does not count; give it again for interval %d or later if it still holds",
-					f.Name, n, of.labelIn(r), max(from, uint64(p.first))))
+					f.Name, n, of.LabelIn(r), max(from, uint64(p.first))))
 			}
 		}
 	}
@@ -72,20 +73,20 @@ func unfed(held *schedule.Schedule, p period) (all []string) {
 // The rest of such a request counts.
 func (s *Store) Uncounted(interval uint64, changes grid.Inputs) (all []string) {
 	r := s.Outlook().At(interval).Region
-	for _, e := range entriesOf(interval, sift(changes, func(t topic) bool { return t.subject().isRetiredIn(r) })) {
+	for _, e := range lists.EntriesOf(interval, lists.Sift(changes, func(t lists.Topic) bool { return t.Subject().IsRetiredIn(r) })) {
 		all = append(all, fmt.Sprintf("in interval %d the region no longer has %v, so its entry in %s does not count",
-			interval, e.subject(), lists[e.List].name))
+			interval, e.Subject(), lists.All[e.List].Name))
 	}
 	return all
 }
 
 func withoutRetired(r *grid.Region, changes grid.Inputs) grid.Inputs {
-	return sift(changes, func(t topic) bool { return !t.subject().isRetiredIn(r) })
+	return lists.Sift(changes, func(t lists.Topic) bool { return !t.Subject().IsRetiredIn(r) })
 }
 
 // checkRetired checks the figures that a request gives for retired equipment, since an undoing would bid them.
 func checkRetired(r *grid.Region, changes grid.Inputs) error {
-	retired := sift(changes, func(t topic) bool { return t.subject().isRetiredIn(r) })
+	retired := lists.Sift(changes, func(t lists.Topic) bool { return t.Subject().IsRetiredIn(r) })
 	return cmp.Or(
 		validateEach(retired.Loads), validateEach(retired.Offers), validateEach(retired.Curves),
 		validateEach(retired.Ramps), validateEach(retired.Telemetry), validateEach(retired.Ratings),

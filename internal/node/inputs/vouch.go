@@ -1,65 +1,8 @@
 package inputs
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"math"
+import "tieline.dev/tieline/internal/node/inputs/bids"
 
-	"tieline.dev/tieline/internal/protocol/dispatch"
-	"tieline.dev/tieline/internal/protocol/pool"
-)
-
-// The agent tries salts until its commitment begins with the bits that it wants. Under a mask that only
-// the region knows, those say either nothing, or what the count of confirmed changes ends in.
-//
-// A vault that is ahead of that by under half of the bits' range has every confirmed change. One that was a long way
-// behind would look the same, so a vault is judged only if it is from the bid's era or the last, and the agent states
-// enough bits for all the changes since. No old vault can pass by chance.
-
-// A form says how many of the count's last bits are stated. Each more doubles the search.
-type form uint32
-
-const silent form = 0
-
-const formBits = 2
-
-var statedBits = [1 << formBits]int{0, 7, 11, 16}
-
-// A statement is what a commitment says.
-type statement struct {
-	form form
-	end  uint64
-}
-
-func (f form) state(count uint64) statement { return statement{f, count % (1 << statedBits[f])} }
-
-// reach is how far from the count a vault may be, either way, and still be judged.
-func (f form) reach() uint64 { return 1 << statedBits[f] / 2 }
-
-// A mask hides one interval's statements.
-type mask uint32
-
-func (s *Store) maskOf(interval uint64) mask {
-	secret := s.rules.Key.Salt(interval, math.MaxUint64) // which no opening shows
-	return mask(binary.BigEndian.Uint32(secret[:]))
-}
-
-func (m mask) read(commitment pool.Hash) statement {
-	bits := binary.BigEndian.Uint32(commitment[:]) ^ uint32(m)
-	return form(bits % (1 << formBits)).state(uint64(bits >> formBits))
-}
-
-func (m mask) firstTry(wanted statement, salt, hashedText pool.Hash) (try uint64) {
-	for m.read(dispatch.CommitHashed(tried(salt, try), hashedText)) != wanted {
-		try++
-	}
-	return try
-}
-
-func (s *Store) saltingFor(b *bid, count uint64, f form) salting {
-	salt, hashedText := s.rules.Key.Salt(b.interval, count), sha256.Sum256(s.textOf(b))
-	return salting{count, s.maskOf(b.interval).firstTry(f.state(count), salt, hashedText)}
-}
+// A commitment may state the count of confirmed changes: see package bids. These choose its form, and judge a vault by it.
 
 const (
 	eraKey       = "era"
@@ -92,10 +35,10 @@ func (s *Store) noteEra() {
 }
 
 // formToVouch is the cheapest by which any vault could be judged, if a change is on its way.
-func (s *Store) formToVouch(interval uint64) form {
+func (s *Store) formToVouch(interval uint64) bids.Form {
 	var e era
 	if s.book.bidBytesOnTheirWay() == 0 || !s.noted(eraKey, &e) {
-		return silent
+		return bids.Silent
 	}
 	var least uint64
 	switch interval / eraIntervals {
@@ -104,12 +47,7 @@ func (s *Store) formToVouch(interval uint64) form {
 	case e.Number + 1:
 		least = e.Least
 	}
-	for f := range form(len(statedBits)) {
-		if sure := s.book.sure; sure <= least+f.reach() && s.count().Made < sure+f.reach() {
-			return f
-		}
-	}
-	return silent
+	return bids.FormFor(least, s.book.sure, s.count().Made)
 }
 
 // savedPartVouches reports whether that shows the vault to have all that had been confirmed when it was bid.
@@ -119,6 +57,5 @@ func (s *Store) savedPartVouches() bool {
 	if !s.noted(eraKey, &e) || n <= e.Plain || e.Number+1 < n/eraIntervals {
 		return false
 	}
-	said := s.maskOf(n).read(s.saved.Commitment)
-	return said.form.state(s.count().Made-said.end).end < said.form.reach()
+	return s.sealer().Vouches(n, s.saved.Commitment, s.count().Made)
 }

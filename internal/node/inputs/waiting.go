@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
@@ -15,18 +16,18 @@ import (
 
 // withFarSwitching returns some of the files' rows, with each of the other lists that switches equipment on or off.
 // It adds none if they are too large to be a plan of outages, or if the map has no room for them.
-func (s *Store) withFarSwitching(next contents, some map[uint64]packed) map[uint64]packed {
+func (s *Store) withFarSwitching(next contents, some map[uint64]lists.Packed) map[uint64]lists.Packed {
 	more, addedBytes := maps.Clone(some), 0
 	for n, all := range next.filed {
-		for i, l := range lists {
+		for i, l := range lists.All {
 			rows := more[n]
-			if bytes.Equal(all.encoded[i], rows.encoded[i]) || !switchesIn(l, all) && !switchesIn(l, rows) {
+			if bytes.Equal(all.Encoded[i], rows.Encoded[i]) || !switchesIn(l, all) && !switchesIn(l, rows) {
 				continue
 			}
-			l.copy(&rows.Inputs, &all.Inputs)
-			rows.encoded[i] = all.encoded[i]
+			l.Copy(&rows.Inputs, &all.Inputs)
+			rows.Encoded[i] = all.Encoded[i]
 			more[n] = rows
-			addedBytes += len(keyOf(filedPrefix, n)) + len(l.name) + len(all.encoded[i])
+			addedBytes += len(keyOf(filedPrefix, n)) + len(l.Name) + len(all.Encoded[i])
 		}
 	}
 	if addedBytes == 0 || addedBytes > vault.OfferBytes {
@@ -41,9 +42,9 @@ func (s *Store) withFarSwitching(next contents, some map[uint64]packed) map[uint
 	return more
 }
 
-func switchesIn(l list, rows packed) bool {
+func switchesIn(l lists.List, rows lists.Packed) bool {
 	var in grid.Inputs
-	l.copy(&in, &rows.Inputs)
+	l.Copy(&in, &rows.Inputs)
 	return len(in.Outages) > 0 ||
 		slices.ContainsFunc(in.Offers, func(o grid.Offer) bool { return o.InService != nil }) ||
 		slices.ContainsFunc(in.Links, func(l grid.LinkSetting) bool { return l.InService != nil })

@@ -1,4 +1,4 @@
-package inputs
+package plausible
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ func TestACapDoesNotDerateAUnitThatTheLongestCurveRates(t *testing.T) {
 	in := grid.Inputs{Curves: []grid.OfferCurve{{Gen: 1, Points: append(points, grid.Point{MW: 720, Price: 4100})}}}
 	r := &grid.Region{Gens: []grid.Gen{{ID: 1, Bus: 1, InService: true, Unrated: true}}}
 	limits := grid.OfferLimits{Cap: new(1000.0)}
-	if g := offered(r.Gens, withinLimits(r, in, limits))[0]; g.MaxMW != 720 || limits.Check(&g) != nil {
+	if g := Offered(r.Gens, WithinLimits(r, in, limits))[0]; g.MaxMW != 720 || limits.Check(&g) != nil {
 		t.Errorf("it is bid as %+v", g)
 	}
 }
