@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/modeltest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -37,6 +38,7 @@ const (
 // itself. Agents restart, or are down for weeks, and amendments are postponed. A dispatch follows from the regions' data
 // alone, so each region must bid exactly the true grid, with all that its operator has said of the true equipment.
 func TestEveryBidInAYearOfWeeklyModelsIsThatOfTheTrueGrid(t *testing.T) {
+	longtest.Medium(t)
 	for seed := *firstYear; seed < *firstYear+*years; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

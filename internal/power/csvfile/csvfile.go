@@ -12,8 +12,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -121,23 +119,4 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 		return fmt.Errorf("%s:%d: %w", path, fault.line, fault.error)
 	}
 	return nil
-}
-
-// Equipment lists what a good file gives by number, and the names that it gives. They are in the format's second column.
-func (f Format) Equipment(data []byte) (numbered []int, named []string) {
-	text, _ := textOf(f.Name, data) // Parse reports what is wrong
-	l, fault := f.layoutOf(text)
-	if fault != nil {
-		return nil, nil
-	}
-	ids, names := map[int]bool{}, map[string]bool{}
-	_ = l.eachRow(func(cells []string, _ int) error { // Parse reports what is wrong
-		if id, err := strconv.ParseFloat(strings.TrimSpace(cells[l.at[1]]), 64); err == nil {
-			ids[int(id)] = true
-		} else {
-			names[cells[l.at[1]]] = true
-		}
-		return nil
-	})
-	return slices.Sorted(maps.Keys(ids)), slices.Sorted(maps.Keys(names))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"unicode/utf16"
@@ -140,13 +139,6 @@ func TestWordsAreTurnedToNumbersBeforeRowsAreCompared(t *testing.T) {
 	}
 }
 
-func TestEquipmentThatIsGivenByNumberIsFoundInAnyColumn(t *testing.T) {
-	if got, named := loads.Equipment([]byte(wide("mw;interval;bus\r5;1;9\r6;2;Endicott\r7;2;3\rend"))); !slices.Equal(got, []int{3, 9}) ||
-		!slices.Equal(named, []string{"Endicott"}) {
-		t.Errorf("got %v", got)
-	}
-}
-
 func FuzzParse(f *testing.F) {
 	for _, text := range append(savedForms, "interval,gen,pmin,pmax,status\n1,2,0,50,1,", "5;2\n") {
 		f.Add(text)
@@ -161,7 +153,6 @@ func expectRowsOrError(t *testing.T, text string) {
 		if got := read(format, text); !rowsOrError.MatchString(got) {
 			t.Errorf("the error has no place: %s", got)
 		}
-		format.Equipment([]byte(text))
 		_ = format.CheckWhole([]byte(text))
 	}
 }

@@ -3,7 +3,6 @@ package schedule
 import (
 	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -26,11 +25,8 @@ func (s *Schedule) Confine(r *grid.Region) {
 	for _, e := range r.Register.Links {
 		s.links.dropBefore(e.ID, e.InputsFrom)
 	}
-	if len(r.Register.Buses) == 0 {
-		return
-	}
-	fed := s.firstFed(r)
-	for _, bus := range s.Unfed(r, fed) {
+	buses, fed := s.unfed(r, 0)
+	for _, bus := range buses {
 		s.loads.add(bus, fed, grid.Load{Bus: bus})
 	}
 }
@@ -58,37 +54,49 @@ func (t twoSided[T]) dropBefore(id int, first uint64) {
 }
 
 // firstFed is the first interval with a load for a bus that the region has or has had. It is 0 if there is none.
-func (s *Schedule) firstFed(r *grid.Region) int {
-	first, gateways := math.MaxInt, r.Gateways()
+func (s *Schedule) firstFed(r *grid.Region, gateways map[int]bool) (first int) {
 	for bus, changes := range s.loads {
-		known := r.Has(grid.BusKind, bus) || r.IsRetired(grid.BusKind, bus)
-		if known && len(changes) > 0 && !gateways[bus] {
-			first = min(first, changes[0].interval)
+		if len(changes) == 0 || first != 0 && changes[0].interval >= first || gateways[bus] {
+			continue
 		}
-	}
-	if first == math.MaxInt {
-		return 0
+		if r.Has(grid.BusKind, bus) || r.IsRetired(grid.BusKind, bus) {
+			first = changes[0].interval
+		}
 	}
 	return first
 }
 
 // Unfed lists the buses whose loads in the file must not be bid in an interval. A later model has added them to a
 // region that is fed its loads, and the feed has yet to name them. So it may still send their loads for other buses.
-func (s *Schedule) Unfed(r *grid.Region, interval int) (buses []int) {
-	if fed := s.firstFed(r); fed == 0 || interval < fed {
+func (s *Schedule) Unfed(r *grid.Region, interval int) []int {
+	buses, fed := s.unfed(r, interval)
+	if interval < fed {
 		return nil
 	}
+	return buses
+}
+
+// unfed is Unfed for the later of an interval and the first in which the region is fed, which it returns too.
+func (s *Schedule) unfed(r *grid.Region, interval int) (buses []int, fed int) {
+	if len(r.Register.Buses) == 0 {
+		return nil, 0
+	}
 	gateways := r.Gateways()
-	for _, b := range r.Buses {
-		e := r.Register.Entry(grid.BusKind, b.ID)
-		if !e.Added || b.LoadMW == 0 || gateways[b.ID] {
+	fed = s.firstFed(r, gateways)
+	if fed == 0 {
+		return nil, 0
+	}
+	for _, e := range r.Register.Buses {
+		at, listed := slices.BinarySearchFunc(r.Buses, e.ID, func(b grid.Bus, id int) int { return b.ID - id })
+		if !e.Added || !listed || gateways[e.ID] {
 			continue
 		}
-		if given := s.loads.newest(b.ID, interval).interval; uint64(given) < max(e.InputsFrom, 1) {
-			buses = append(buses, b.ID)
+		given := s.loads.newest(e.ID, max(interval, fed)).interval
+		if r.Buses[at].LoadMW != 0 && uint64(given) < max(e.InputsFrom, 1) {
+			buses = append(buses, e.ID)
 		}
 	}
-	return buses
+	return buses, fed
 }
 
 // Limits goes through a generator's offered limits, by interval.

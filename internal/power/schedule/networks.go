@@ -23,10 +23,15 @@ func (networks Networks) equipment() func(interval int) *equipment {
 		all := networks(interval)
 		if byFirst[all[0]] == nil {
 			e := equipmentOf(all[0])
-			for _, r := range all[1:] {
+			// A register lists all that the files before it had, and a folder gains one each week.
+			isListed := func(r *grid.Region) bool {
+				return r.Register.Edition != "" && r.Register.Serial < all[0].Register.Serial
+			}
+			others := slices.DeleteFunc(slices.Clone(all[1:]), isListed)
+			for _, r := range others {
 				e.add(r, all[0])
 			}
-			for _, r := range all {
+			for _, r := range append(others, all[0]) {
 				e.addRetired(r)
 			}
 			byFirst[all[0]] = e
