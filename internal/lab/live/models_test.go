@@ -141,7 +141,9 @@ func TestRealTimeARawModelIsLoadedWithItsPlans(t *testing.T) {
 	const loads = `"loads": [{"bus": 118, "mw": 300}, {"bus": 120, "mw": 500}]`
 	play := func(interval uint64, more string) *operator.Detail {
 		t.Helper()
-		put(1, interval, "{"+loads+more+"}")
+		if interval <= cut { // the plan opens the next
+			put(1, interval, "{"+loads+more+"}")
+		}
 		put(2, interval, `{"offers": [{"gen": "201-1", "c2": 0, "c1": 90}]}`)
 		put(3, interval, "{}")
 		put(4, interval, "{}")

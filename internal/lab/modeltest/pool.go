@@ -207,10 +207,8 @@ func (p *Pool) compare(r, truth *grid.Region) error {
 	sameSum := func(a, b grid.LimitedInterface) bool {
 		return a.ID == b.ID && a.MinMW == b.MinMW && a.MaxMW == b.MaxMW && register.SameSum(a.Interface, b.Interface)
 	}
-	// A region keeps its limits on an interface that has left it. They do not count.
-	interfaces := slices.DeleteFunc(slices.Clone(r.Interfaces), func(f grid.LimitedInterface) bool { return len(f.Branches) == 0 })
-	if !slices.EqualFunc(interfaces, truth.Interfaces, sameSum) {
-		return fmt.Errorf("its interfaces are %v, and not %v", interfaces, truth.Interfaces)
+	if !slices.EqualFunc(r.Interfaces, truth.Interfaces, sameSum) {
+		return fmt.Errorf("its interfaces are %v, and not %v", r.Interfaces, truth.Interfaces)
 	}
 	for _, lists := range [][2]any{{r.Buses, truth.Buses}, {r.Gens, truth.Gens}, {r.Lines, truth.Lines}, {r.Ties, truth.Ties}, {r.Links, truth.Links}} {
 		has, wants := reflect.ValueOf(lists[0]), reflect.ValueOf(lists[1])

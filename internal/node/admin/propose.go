@@ -68,7 +68,7 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 	}
 	facts = r.Amendment(p, a, next)
 	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now), folder.CheckStandIns(next, o.standIns),
-		checkLimitsAreKept(next, o.standIns), checkRedrawn(p.Newest(), next, o.standIns))
+		checkRedrawn(p.Newest(), next, o.standIns), checkLimitsAreKept(next, o.standIns))
 }
 
 func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {

@@ -49,14 +49,21 @@ func (v *RegionVersion) Fits(m *pool.Member) bool {
 // RegionVersions reads those in RegionsDir, newest first. It returns all that it can, with any error.
 func (p *Party) RegionVersions() (versions []*RegionVersion, problem error) {
 	numbers, problem := p.regionNumbers()
+	parsed := map[pool.Hash]*RegionVersion{}
 	for _, n := range slices.Backward(numbers) {
 		text, err := os.ReadFile(p.regionPath(n))
-		region, errRegion := ReadRegion(p.regionPath(n))
-		problem = errors.Join(problem, errRegion)
-		if err == nil && errRegion == nil {
-			versions = append(versions, &RegionVersion{region, text})
+		digest := sha256.Sum256(text)
+		v := p.versions[digest]
+		if v == nil && err == nil {
+			v = &RegionVersion{Text: text}
+			v.Region, err = ReadRegion(p.regionPath(n))
+		}
+		problem = errors.Join(problem, err)
+		if err == nil {
+			versions, parsed[digest] = append(versions, v), v
 		}
 	}
+	p.versions = parsed
 	return versions, problem
 }
 

@@ -203,7 +203,10 @@ func (m *matching) askOfMoves(t *table) {
 	delete(ending, 0)
 	retired := only(t.known, func(p *piece) bool { return p.open() && p.retired })
 	named, placed := group(retired, keyOf), group(retired, (*piece).place)
-	for _, row := range only(t.rows, isOpen) {
+	// A row with the build of something that has gone is asked about first. Its answer leaves the rows near it nothing to be.
+	rows := only(t.rows, isOpen)
+	slices.SortStableFunc(rows, func(a, b *piece) int { return min(len(built[b.build]), 1) - min(len(built[a.build]), 1) })
+	for _, row := range rows {
 		candidates := slices.Concat(built[row.build], ending[row.at[0]], ending[row.at[1]])
 		if t.kind == grid.GenKind {
 			candidates = append(candidates, ending[m.splitFrom(row.at[0])]...)

@@ -79,12 +79,16 @@ func (m *matching) adopt(t *table) {
 		switch {
 		case len(byName) == 1:
 			taken(row, byName[0])
-		case inTheirRows:
+		case len(byRow) == 1 && (inTheirRows || m.SameRows):
 			taken(row, byRow[0])
 		case len(byPlace) == 1 && len(here[row.place()]) == 1:
 			taken(row, byPlace[0])
 		case len(byPlace) > 0 || former != 0 && t.kind == grid.BranchKind && !row.keyed:
 			m.askWhich(t, row, "Another region may have had it. If so, give its number there.", append(byRow, byPlace...)...)
+		case len(only(named[row.key], isOpen)) > 0 && t.kind == grid.GenKind:
+			m.askWhich(t, row, "Another region has a unit of that name, which may have moved here.", only(named[row.key], isOpen)...)
+		case m.Numbered && t.foreign[row.inCase] != nil:
+			m.askWhich(t, row, "Another region has that number.", t.foreign[row.inCase])
 		}
 	}
 }

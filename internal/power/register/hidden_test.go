@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/modeltest"
 )
 
 var (
-	seeds     = flag.Int("seeds", 3, "how many years of weekly models to play in each style")
+	seeds     = flag.Int("seeds", 0, "how many years of weekly models to play in each style")
 	firstSeed = flag.Int("first-seed", 1, "the first of those")
 )
 
@@ -19,7 +20,7 @@ func TestEveryPieceKeepsItsNumberAndDirectionThroughAYearOfHiddenChanges(t *test
 		t.Run(string(style), func(t *testing.T) {
 			t.Parallel()
 			asked, changed := 0, 0
-			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			for seed := *firstSeed; seed < *firstSeed+max(*seeds, longtest.Choose(2, 25)); seed++ {
 				p := modeltest.Found(modeltest.New(uint64(seed), style, 24, 3))
 				for week := 1; week <= 52; week++ {
 					made := p.Change(1 + week%8)

@@ -20,9 +20,12 @@ func (m *matching) rewriteInterfaces() {
 		if _, stays := interfaceIn(r, was.ID); stays || was.IsAngleLimit() {
 			continue
 		}
+		was.Interface, _ = m.mapped(was.ID)
+		if len(was.Branches) == 0 { // its limits would not count
+			continue
+		}
 		// A RAW file has no interfaces, so its operator has put these limits in the region's file by hand.
 		if !caseHasAny && !m.Numbered || m.askOfDropped(was) == Pool {
-			was.Interface, _ = m.mapped(was.ID)
 			r.Interfaces = append(r.Interfaces, was)
 		}
 	}
@@ -113,9 +116,6 @@ func (m *matching) askOfRedrawn(f grid.LimitedInterface) grid.LimitedInterface {
 }
 
 func (m *matching) askOfDropped(was grid.LimitedInterface) string {
-	if mapped, _ := m.mapped(was.ID); len(mapped.Branches) == 0 {
-		return Case // its limits would not count
-	}
 	return m.ask(Question{Topic: Redrawing, Number: was.ID, Subject: fmt.Sprint("interface ", was.ID),
 		Text:    fmt.Sprintf("Are the region's limits on interface %d to go? The case no longer has it, but the pool's map does.", was.ID),
 		Choices: []Choice{{Case, "drop them"}, {Pool, fmt.Sprintf("keep them, at %g to %g MW", was.MinMW, was.MaxMW)}}})

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/modeltest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/solve"
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
@@ -99,6 +100,39 @@ func TestWhatTheFilesDoNotSayIsAsked(t *testing.T) {
 		if asked := append(subjects(result.Questions), ""); err != nil || asked[0] != c.asks {
 			t.Errorf("%s: %v, with the questions %q and not %q", name, err, asked, c.asks)
 		}
+	}
+}
+
+// Two changes that hide each other leave two files that one change would explain.
+func TestTwoChangesAtOnePlaceAreNotTakenForOne(t *testing.T) {
+	if openbug.Expect(t, "taken for unit 2") {
+		return
+	}
+	o := register.Options{Answers: register.Answers{"feeds use": "numbers"}}
+	result, _ := register.Match(model{gens: "1,50 1,60"}.cut(), model{gens: "1,60 1,70"}.cut(), o)
+	if result.Region != nil && result.Region.Gen(1).MaxMW != 60 {
+		t.Error("each unit is uprated by 10 MW, and the first is taken for unit 2")
+	}
+}
+
+func TestWhatChangesHandsKeepsItsNumberAndDirection(t *testing.T) {
+	former := &grid.Region{ID: 2, Buses: []grid.Bus{{ID: 4}, {ID: 5}}, Gens: []grid.Gen{{ID: 40, Bus: 5}},
+		Lines: []grid.Branch{{ID: 41, From: 5, To: 4}}}
+	old, next := model{buses: "1"}.cut(), model{buses: "1 4 5", gens: "5,50", lines: "4,5,1"}.cut()
+	o := register.Options{Foreign: register.ForeignIn(former), From: 9, Answers: register.Answers{"feeds use": "numbers"}}
+	r := mustMatch(t, old, next, o)
+	if e := r.Register.Entry(grid.GenKind, 40); r.Branch(41).From != 5 || !e.Transferred || e.InputsFrom != 9 {
+		t.Errorf("%+v", r)
+	}
+	o.Foreign[len(o.Foreign)-1].At = [2]int{} // an enrolment does not show a line's ends
+	for _, answer := range [][2]string{{"case branch 1", "41"}, {"direction of case branch 1", "turned"}} {
+		if result, _ := register.Match(old, next, o); !slices.Equal(subjects(result.Questions), answer[:1]) {
+			t.Fatalf("the questions are %q", subjects(result.Questions))
+		}
+		o.Answers[answer[0]] = answer[1]
+	}
+	if again := mustMatch(t, old, next, o); !reflect.DeepEqual(again.Lines, r.Lines) {
+		t.Errorf("%+v", again.Lines)
 	}
 }
 
