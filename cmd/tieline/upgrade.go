@@ -31,7 +31,8 @@ Given a whole pool's folder from 'tieline pool init', it makes the switch too.`,
   tieline upgrade westmark`,
 		Args: exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if o.Enrolment = out.path; out.path != "" {
+			o.Enrolment = out.path
+			if out.path != "" {
 				if !o.DryRun {
 					return errors.New("the enrolment comes before the switch, so --out needs --dry-run")
 				}

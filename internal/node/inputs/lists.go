@@ -230,7 +230,7 @@ func checkChanges(base *grid.Region, changes grid.Inputs) error {
 	for _, link := range base.InputLinks() {
 		l := unlimited.InputLink(link.ID)
 		l.MinMW, l.MaxMW = -grid.MaxMW, grid.MaxMW
-		if l.Loss1 > 0 { // not every such link may run backwards
+		if l.Loss1 > 0 { // its file says whether it may run backwards
 			l.MinMW = min(link.MinMW, 0)
 		}
 	}

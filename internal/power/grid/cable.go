@@ -15,6 +15,15 @@ const mostCableLoss = 0.5
 // IsCable reports whether the link has a Loss1, and limits that let it run backwards.
 func (l *Link) IsCable() bool { return l.Loss1 > 0 && l.MinMW < 0 }
 
+// CheckWay refuses a setting that would run a lossy link backwards, unless l, as its file has it, is a cable.
+func (l *Link) CheckWay(s LinkSetting) error {
+	if next := l.With(s); next.IsCable() && !l.IsCable() {
+		return About("link", l.ID, fmt.Errorf("min_mw is %g, but it has a LOSS1 and runs one way: "+
+			"to make it a cable, give it a negative lower limit in its case", next.MinMW))
+	}
+	return nil
+}
+
 // deliveredPerMW is what the To bus gets for each MW that the From bus gives, where both are negative if it runs backwards.
 func deliveredPerMW(loss1, mw float64) float64 {
 	if mw < 0 {

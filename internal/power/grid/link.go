@@ -255,9 +255,12 @@ func (r *Region) setLinks(settings []LinkSetting) error {
 		if l == nil {
 			return fmt.Errorf("region %d has no link %d", r.ID, s.Link)
 		}
-		if err := s.Validate(); err != nil {
+		if err := cmp.Or(s.Validate(), l.CheckWay(s)); err != nil {
 			return fmt.Errorf("region %d: %w", r.ID, err)
 		}
+	}
+	for _, s := range settings {
+		l := r.InputLink(s.Link)
 		*l = l.With(s)
 	}
 	return nil

@@ -50,7 +50,8 @@ func linkRow(_ int, s grid.LinkSetting) [][]float64 {
 
 func (r *reader) addLinkSetting(row []float64) error {
 	s := grid.LinkSetting{Link: int(row[1]), MinMW: stated[float64](row[3]), MaxMW: stated[float64](row[4]), Ramp: stated[float64](row[5])}
-	if _, known := r.equipment.links[s.Link]; !known {
+	filed, known := r.equipment.links[s.Link]
+	if !known {
 		return fmt.Errorf("%s has no link %d", r.owner, s.Link)
 	}
 	if r.held[s.Link] && s.Ramp != nil && *s.Ramp != 0 {
@@ -63,7 +64,7 @@ func (r *reader) addLinkSetting(row []float64) error {
 		return fmt.Errorf("status is %g, but must be 0 (out), 1 (in) or empty", status)
 	}
 	r.Add(int(row[0]), grid.Inputs{Links: []grid.LinkSetting{s}})
-	return s.Validate()
+	return cmp.Or(s.Validate(), filed.CheckWay(s))
 }
 
 // checkLink checks the limits that are in force from a row's interval on.
