@@ -67,8 +67,9 @@ func (f *regionFiles) whyRefused(unedited *folder.RegionVersion, p *pool.Pool) s
 // waiting lists the agent's enrolments in the rosters to come, and any that awaits its amendment.
 func (f *regionFiles) waiting(p *pool.Pool) (all []*pool.Member) {
 	for version := p.Current().Version + 1; version <= p.Newest().Version; version++ {
-		r, _ := p.Version(version)
-		all = append(all, r.Member(f.party.Config.Party))
+		if r, _ := p.Version(version); p.At(r.FirstInterval).Current() == r { // or a later one takes its place at once
+			all = append(all, r.Member(f.party.Config.Party))
+		}
 	}
 	return slices.DeleteFunc(append(all, f.pending(p)), func(m *pool.Member) bool { return m == nil })
 }

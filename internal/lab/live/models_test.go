@@ -233,13 +233,15 @@ func (w *week) recut(truth *modeltest.Pool, region int, from uint64) (*grid.Regi
 }
 
 // night has every region load the world's newest model, in one amendment that a clerk drafts.
-func (w *week) night(truth *modeltest.Pool, from uint64) {
+// The files are cut for one interval, or with 0 for the next, and the amendment is for the one that first then returns.
+func (w *week) night(truth *modeltest.Pool, from uint64, first func() uint64) {
 	w.check(truth.RecutBy(from, func(old, _ *grid.Region) (*grid.Region, error) { return w.recut(truth, old.ID, from) }))
 	draft := w.file("%d.amendment", from)
-	args := []string{"pool", "propose", w.Dir, fmt.Sprint("--first-interval=", from), "--reason=a new model", "--out", draft}
+	args := []string{"pool", "propose", w.Dir, "--reason=a new model", "--out", draft}
 	for _, r := range w.Regions {
 		args = append(args, w.rotate(pool.Agent(r.ID), "--keep-keys", "--region", w.file("%d-%d.txt.json", from, r.ID))...)
 	}
+	args = append(args, fmt.Sprint("--first-interval=", first()))
 	for {
 		out, err := exec.Command(w.Binary, args...).CombinedOutput()
 		if err == nil {
@@ -277,7 +279,9 @@ func (w *week) feed(files, before []*grid.Region, interval uint64) {
 				in.Ratings = append(in.Ratings, grid.Rating{Branch: b.ID, RateA: new(100 + fed(b.ID))})
 			}
 		}
-		w.check(w.Operator(r.ID).PutInputs(w.t.Context(), interval, in))
+		w.until("the agent knows of the amendment, and takes its inputs", func() bool {
+			return w.Operator(r.ID).PutInputs(w.t.Context(), interval, in) == nil
+		})
 	}
 }
 
@@ -333,7 +337,7 @@ func TestRealTimeShuffledModelsKeepEveryInputWithItsEquipment(t *testing.T) {
 			for interval := uint64(2); interval <= longtest.Choose[uint64](3, 13); interval++ {
 				before := truth.Files
 				t.Log(truth.Change(12))
-				w.night(truth, interval)
+				w.night(truth, interval, func() uint64 { return interval })
 				w.feed(truth.Files, before, interval)
 				w.wantBid(truth, interval)
 			}
@@ -343,7 +347,8 @@ func TestRealTimeShuffledModelsKeepEveryInputWithItsEquipment(t *testing.T) {
 
 func TestRealTimeFortyRegionsLoadAModelOnOneNightAndMissNoInterval(t *testing.T) {
 	longtest.Only(t)
-	const period, cut = 20 * time.Second, 8
+	const period = 20 * time.Second
+	var cut uint64
 	truth := modeltest.Found(modeltest.New(1, modeltest.Unnamed, 9000, 40))
 	start := time.Now().Add(period)
 	w := newWeek(t, truth.Files, pool.Settings{StartMs: start.UnixMilli(), PeriodMs: period.Milliseconds(),
@@ -351,12 +356,15 @@ func TestRealTimeFortyRegionsLoadAModelOnOneNightAndMissNoInterval(t *testing.T)
 	w.feed(truth.Files, nil, 1)
 	w.wantBid(truth, 1)
 	before, changes, began := truth.Files, len(truth.Change(400)), time.Now()
-	w.night(truth, cut)
+	w.night(truth, 0, func() uint64 {
+		cut = w.Settings.IntervalAt(time.Now()) + 3
+		return cut
+	})
 	t.Logf("%d changes and %d questions took %.1f s", changes, truth.Asked, time.Since(began).Seconds())
 	w.feed(truth.Files, before, cut)
-	time.Sleep(time.Until(start.Add(cut * period)))
+	time.Sleep(time.Until(w.Settings.Opening(cut + 1)))
 	w.wantBid(truth, cut+1)
-	for interval := 1; interval <= cut+1; interval++ {
+	for interval := uint64(1); interval <= cut+1; interval++ {
 		var outcome struct{ Dispatch *struct{ Absent []int } }
 		text, err := w.Get(t.Context(), pool.Replica(1), fmt.Sprint("/v1/intervals/", interval))
 		w.check(err)

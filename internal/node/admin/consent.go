@@ -25,6 +25,8 @@ type Checks struct {
 	Ledgers     []string // for the switch from a past format: see upgrade.ReadSummaries
 	AllowSmall  bool
 	Early       bool
+	// Confirm, unless it is nil, has the last word on a consent that passes the checks.
+	Confirm func() error
 
 	AllowCompensation bool // that no pledge bounds
 	AllowRefusals     bool // of every interval, while a region that could not be held is absent
@@ -47,6 +49,11 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 	}
 	if err := c.checkHoldable(p, a, ledgers); err != nil {
 		return nil, err
+	}
+	if c.Confirm != nil {
+		if err := c.Confirm(); err != nil {
+			return nil, err
+		}
 	}
 	sign := func() (*folder.Consent, error) {
 		if abandon == "" {
