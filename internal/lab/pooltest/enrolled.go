@@ -1,26 +1,20 @@
 package pooltest
 
-import (
-	"maps"
-	"slices"
-
-	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/pool"
-)
+import "tieline.dev/tieline/internal/protocol/pool"
 
 // EnrolStandIn has a region enrol again as its data now are, with every agent's consent. It returns the key of its stand-in.
 func (p *Pool) EnrolStandIn(region int) pool.Hash {
-	return p.EnrolStandInsAfter(map[int]*grid.Region{region: nil})[region]
+	return p.EnrolStandIns(region)[region]
 }
 
-// EnrolStandInsAfter is the same for some regions at once. Each comes with the file that it replaces, or nil.
-func (p *Pool) EnrolStandInsAfter(before map[int]*grid.Region) map[int]pool.Hash {
+// EnrolStandIns is the same for some regions at once, which are ascending.
+func (p *Pool) EnrolStandIns(regions ...int) map[int]pool.Hash {
 	now, a, keys := p.Pool.Current(), &pool.Amendment{Reason: "a stand-in"}, map[int]pool.Hash{}
-	for _, region := range slices.Sorted(maps.Keys(before)) {
+	for _, region := range regions {
 		described, secret, data := *now.Member(pool.Agent(region)), p.Secret(pool.Agent(region)), p.Regions[region-1]
 		described.Describe(data)
 		m := pool.Enrol("Example", described, secret)
-		e, key, err := pool.EnrolStandIn(m, before[region], data, secret)
+		e, key, err := pool.EnrolStandIn(m, data, secret)
 		a.Enrol, a.StandIns, keys[region] = append(a.Enrol, m), append(a.StandIns, must(e, err).WrappedFor(now.Replicas, key)), key
 	}
 	p.amend(a)

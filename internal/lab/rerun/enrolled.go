@@ -102,9 +102,9 @@ func (c *Case) refit(roster *pool.Roster, last *dispatch.Head, part *dispatch.Pa
 	if needs.Signed {
 		basis.Signed = &left.Frozen
 	}
-	if !g.AddKeys(basis, part, c.keyOf) {
+	if !g.AddKey(basis, part, c.keyOf) {
 		return nil, errors.New("the stand-in that it enrolled is needed: give that enrolment's file, " +
-			"and the one before it if it changed its equipment while it was absent, or a replica's folder, beside the exports")
+			"or a replica's folder, beside the exports")
 	}
 	next, f, err := g.Refit(*part, basis)
 	if err != nil {

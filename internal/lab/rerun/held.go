@@ -27,6 +27,9 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 	if err != nil {
 		return nil, err
 	}
+	if then.IsPast() && part.Covered != 0 {
+		standIn.Unmarked = true
+	}
 	return c.refitted(&left, standIn)
 }
 
@@ -75,6 +78,8 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	for _, l := range f.Wiring.Lines {
 		f.LineRatings = append(f.LineRatings, model.RatingOf(data.Branch(l.ID)))
 	}
+	f.AwardsPerH = f.Awards.CostsPerH(data.Reserves)
+	f.SetGiven(data.Given)
 	return interior.Open(f)
 }
 

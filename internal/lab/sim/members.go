@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
@@ -60,21 +59,12 @@ func (w *world) standIns(replicas, enrolled []*pool.Member) (list []pool.Enrolle
 	for _, m := range enrolled {
 		if data := w.enrolled[m.Signature]; data != nil && !w.TiesOpen {
 			keys := w.byParty[m.Party].keys
-			e, key, err := pool.EnrolStandIn(m, w.lastEnrolled(m.Party.ID), data, keys[len(keys)-1])
-			w.enrolled[must(e, err).Signature] = data
-			list = append(list, e.WrappedFor(slices.Concat(replicas, enrolled), key))
+			e, key, err := pool.EnrolStandIn(m, data, keys[len(keys)-1])
+			list = append(list, must(e, err).WrappedFor(slices.Concat(replicas, enrolled), key))
 		}
 	}
 	slices.SortFunc(list, func(a, b pool.EnrolledStandIn) int { return a.Region - b.Region })
 	return list
-}
-
-// lastEnrolled returns the data behind a region's enrolled stand-in, or nil.
-func (w *world) lastEnrolled(region int) *grid.Region {
-	if w.pool == nil || w.pool.Newest().Enrolled(region) == nil {
-		return nil
-	}
-	return w.enrolled[w.pool.Newest().Enrolled(region).Signature]
 }
 
 // switchFormat takes a pool that has yet to start out of its past format.

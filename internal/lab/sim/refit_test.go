@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"math"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -75,9 +75,6 @@ func TestNewReplicasHoldARegionThatEnrolsAnewAsTheyDo(t *testing.T) {
 
 func TestAHeldCostHasNothingForAnAwardThatWasDropped(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `keeps the cost of its award`) {
-		return
-	}
 	market := grid.Market{ReserveRules: grid.ReserveRules{Products: []grid.Product{{Name: "spin", Direction: grid.Up}}}}
 	s := chorded(market, nil, in(2, 2, Cut(Both)), in(3, 1, NewMarket(grid.Market{})))
 	plain := s.Data
@@ -88,7 +85,8 @@ func TestAHeldCostHasNothingForAnAwardThatWasDropped(t *testing.T) {
 		return regions
 	}
 	r := play(t, s, covered(2, 1, 1))
-	if was, is := r.Intervals[1].Outcome.Parts[1].Outputs, r.Intervals[3].Outcome.Parts[1].Outputs; len(is.Awards) < len(was.Awards) && is.CostPerH == was.CostPerH {
-		t.Error("the region keeps the cost of its award")
+	was, is := r.Intervals[1].Outcome.Parts[1].Outputs, r.Intervals[3].Outcome.Parts[1].Outputs
+	if len(was.Awards) != 1 || len(is.Awards) != 0 || math.Abs(was.CostPerH-is.CostPerH-10*was.Awards[0].MW) > 1e-3 {
+		t.Errorf("it cost %g with the awards %v, and costs %g with %v", was.CostPerH, was.Awards, is.CostPerH, is.Awards)
 	}
 }

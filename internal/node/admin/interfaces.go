@@ -18,7 +18,7 @@ func checkLimitsAreKept(r *pool.Roster, standIns []*folder.StandIn) error {
 	var unmapped []grid.Interface
 	var regions []int
 	for _, s := range standIns {
-		x, _, err := r.OpenEnrolled(s.Region, s.Key)
+		x, err := r.OpenEnrolled(s.Region, s.Key)
 		if err != nil {
 			return err
 		}
@@ -42,7 +42,7 @@ func checkRedrawn(now, next *pool.Roster, standIns []*folder.StandIn) error {
 		if next.Member(pool.Agent(s.Region)).Register.IsZero() {
 			continue
 		}
-		x, _, err := next.OpenEnrolled(s.Region, s.Key)
+		x, err := next.OpenEnrolled(s.Region, s.Key)
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ func TestAClerkCannotReadTheStandInOfAMemberThatEnrolsAgain(t *testing.T) {
 	p := must(Open(Dir(dir, pool.Agent(1))))
 	in := must(p.LoadPool())
 	e := must(p.Restate(in, *in.Newest().Member(pool.Agent(1))))
-	ok(p.AddStandIn(e, p.Region))
+	ok(p.AddStandIn(e))
 	if _, err := envelope.Decrypt(e.StandIn.Key, e.StandIn.Cipher); err == nil {
 		t.Error("the enrolment's file is enough to read it")
 	}

@@ -51,7 +51,7 @@ func Enrol(dir, poolName string, m pool.Member, config Config, region *grid.Regi
 	}
 	e := &Enrolment{Pool: poolName, Member: pool.Enrol(poolName, m, secret)}
 	if region != nil {
-		e.StandIn, err = newStandIn(e.Member, nil, region, secret)
+		e.StandIn, err = newStandIn(e.Member, region, secret)
 	}
 	if err != nil {
 		return nil, err

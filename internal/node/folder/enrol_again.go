@@ -24,7 +24,7 @@ func (p *Party) EnrolAgain(pl *pool.Pool, region *grid.Region) (*Enrolment, erro
 	}
 	e := &Enrolment{Pool: pl.Founding.Name, Member: pool.Enrol(pl.Founding.Name, m, secret)}
 	var err error
-	e.StandIn, err = newStandIn(e.Member, region, region, secret)
+	e.StandIn, err = newStandIn(e.Member, region, secret)
 	return e, err
 }
 

@@ -19,18 +19,18 @@ type StandIn struct {
 	Key pool.Hash `json:"key"`
 }
 
-func newStandIn(m *pool.Member, before, region *grid.Region, secret *pool.Secret) (*StandIn, error) {
-	e, key, err := pool.EnrolStandIn(m, before, region, secret)
+func newStandIn(m *pool.Member, region *grid.Region, secret *pool.Secret) (*StandIn, error) {
+	e, key, err := pool.EnrolStandIn(m, region, secret)
 	if err != nil {
 		return nil, err
 	}
 	return &StandIn{*e, key}, nil
 }
 
-// AddStandIn completes an enrolment that an agent's Rotate or Restate has just made. before is the file that it replaces.
-func (p *Party) AddStandIn(e *Enrolment, before *grid.Region) (err error) {
+// AddStandIn completes an enrolment that an agent's Rotate or Restate has just made.
+func (p *Party) AddStandIn(e *Enrolment) (err error) {
 	i := slices.Index(p.Keys.Public(), e.Member.Keys.Message)
-	e.StandIn, err = newStandIn(e.Member, before, p.Region, p.Keys[i])
+	e.StandIn, err = newStandIn(e.Member, p.Region, p.Keys[i])
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 func ReadStandIn(c *wire.Coder, f *model.Frozen) {
 	ReadEquivalent(c, &f.Equivalent)
 	var wired bool
-	c.Flags(&wired, &f.GivesWay, &f.Stranded, &f.LinksRefitted)
+	c.Flags(&wired, &f.GivesWay, &f.Stranded, new(bool)) // the last said that a refit had retired a link
 	if wired {
 		f.Wiring = new(model.Wiring)
 		readWiring(c, f.Wiring)

@@ -27,6 +27,7 @@ func TestInputsChangeOnlyTheCopy(t *testing.T) {
 	}
 	want.Buses[1].LoadMW, want.Lines[0].InService, want.Ties[0].InService = -4, false, false
 	want.Gens[0] = grid.Gen{ID: 1, Bus: 30, InService: true, MinMW: 1, MaxMW: 2, C2: 3, C1: 4, C0: 5}
+	want.Given.Outages = []grid.Outage{{Branch: 1}, {Branch: 2}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v\nwant %+v", got, want)
 	}

@@ -41,6 +41,18 @@ func (list Awards) CountedMW(rules grid.ReserveRules) map[grid.Requirement]float
 	return mw
 }
 
+// CostsPerH is a stand-in's AwardsPerH, for a region with some offers.
+func (list Awards) CostsPerH(offers []grid.ReserveOffer) (byProduct []float64) {
+	for _, a := range list {
+		at, offered := slices.BinarySearchFunc(offers, grid.ReserveOffer{Gen: a.Gen, Product: a.Product}, grid.ReserveOffer.Compare)
+		if offered && offers[at].Price != 0 {
+			byProduct = append(byProduct, make([]float64, max(0, a.Product-len(byProduct)))...)
+			byProduct[a.Product-1] += float64(a.MW * offers[at].Price)
+		}
+	}
+	return byProduct
+}
+
 // Validate rejects awards that the encoding would not carry exactly.
 func (list Awards) Validate() error {
 	var last Award

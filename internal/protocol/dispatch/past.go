@@ -176,6 +176,7 @@ func (b *Basis) names(g *Holding, digest pool.Hash) bool {
 func (b Basis) withPastRead() (_ *Basis, err error) {
 	if len(b.Past) > 0 {
 		b.Signed, err = b.Past.Read()
+		b.Signed.Unmarked = true
 	}
 	return &b, err
 }

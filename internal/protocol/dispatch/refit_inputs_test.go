@@ -1,13 +1,16 @@
 package dispatch_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -15,69 +18,123 @@ import (
 // In a rebuilding, region 2 has the buses 2, 6, 10 and 14 in a row, on the lines 2, 6 and 11, and tie 12 from bus 14 to bus 3.
 // Every branch is rated 900 MW.
 type rebuilding struct {
-	// first, input and next edit its first file, what it signs, and the file that it enrols while it is away.
-	first, input, next func(r *grid.Region)
-	// twice has it enrol that file again, so that the newest stand-in names no change.
-	twice  bool
+	// first edits its first file. It signs under that, with the inputs, and is away while next edits the file again.
+	first, next func(r *grid.Region)
+	inputs      grid.Inputs
+	// before makes a file that comes into force ahead of that one, with no dispatch between.
+	before func(r *grid.Region)
 	secure bool // the pool has N-1
+}
+
+func edited(r *grid.Region, edit func(*grid.Region)) *grid.Region {
+	next := r.Clone()
+	if edit != nil {
+		edit(next)
+	}
+	return next
+}
+
+func marketOf(r *grid.Region, secure bool) grid.Market {
+	m := grid.Market{Penalties: grid.DefaultMarket().Penalties}
+	m.Contingencies.All = secure
+	for _, f := range r.Interfaces {
+		m.Interfaces = append(m.Interfaces, f.Interface)
+	}
+	return m
+}
+
+// An absence is region 2's, from the interval after the one in which it signs.
+type absence struct {
+	*pooltest.Pool
+	secure  bool
+	head    *dispatch.Head
+	part    dispatch.Part
+	standIn *model.Frozen
+	key     pool.Hash
+}
+
+func signThenLeave(t *testing.T, file *grid.Region, in grid.Inputs, secure bool) *absence {
+	t.Helper()
+	regions := pooltest.Regions(4, 4)
+	regions[1] = file
+	sameTies(regions)
+	a := &absence{Pool: pooltest.NewOn(regions, marketOf(file, secure)), secure: secure}
+	a.EnrolStandIn(2)
+	var err error
+	a.Regions[1], err = file.With(in)
+	pooltest.Expect(t, "the inputs", err, "")
+	last := a.Open().Save()
+	a.head, a.part, a.standIn = last.Head, last.Parts[1], pooltest.Copy(a.StandIns(last)[1])
+	return a
+}
+
+// sameTies gives region 3 the ties that region 2 has to it.
+func sameTies(regions []*grid.Region) {
+	far := regions[2].Clone()
+	far.Ties = slices.DeleteFunc(far.Ties, func(t grid.Tie) bool { return t.Neighbour == 2 })
+	for _, tie := range regions[1].Ties {
+		if tie.Neighbour == 3 {
+			far.Ties = append(far.Ties, grid.Tie{Branch: tie.Branch, Neighbour: 2})
+		}
+	}
+	slices.SortFunc(far.Ties, func(a, b grid.Tie) int { return a.ID - b.ID })
+	regions[2] = far
+}
+
+func (a *absence) enrol(file *grid.Region) {
+	a.Regions[1] = file
+	sameTies(a.Regions)
+	a.key = a.EnrolStandIns(2, 3)[2]
+	if m := marketOf(file, a.secure); !slices.EqualFunc(m.Interfaces, a.Pool.Pool.Current().Settings.Market.Interfaces, grid.Interface.Equal) {
+		a.SetMarket(m)
+	}
+}
+
+// refit does what the next dispatch would, and returns the equipment on which the region is then held.
+func (a *absence) refit(t *testing.T) *grid.Region {
+	t.Helper()
+	roster := a.Pool.Pool.Current()
+	g, _ := dispatch.NewHolding(a.Pool.Pool, roster, a.head, []int{2})
+	part, f, err := g.Refit(a.part, pooltest.Copy(&dispatch.Basis{Signed: a.standIn, Key: a.key}))
+	if err != nil || part.Covered == 0 || !g.Keeps(2) {
+		t.Fatal("it is not held:", err)
+	}
+	pooltest.Expect(t, "opening it", pooltest.ErrorOf(dispatch.OpenStandIn(roster, 2, f)), "")
+	a.head, a.part, a.standIn = &dispatch.Head{Roster: roster.Hash}, part, f
+	x, _ := interior.Thaw(f)
+	return &x.Equipment
+}
+
+func firstFile(edit func(*grid.Region)) *grid.Region {
+	r := pooltest.Regions(4, 4)[1]
+	for _, id := range []int{2, 6, 11, 12} {
+		r.Branch(id).LimitMW = 900
+	}
+	return edited(r, edit)
 }
 
 // heldRegion returns the equipment on which it is then held.
 func (c rebuilding) heldRegion(t *testing.T) *grid.Region {
 	t.Helper()
-	edited := func(r *grid.Region, edit func(*grid.Region)) *grid.Region {
-		next := r.Clone()
-		next.Names.Branches, next.Interfaces = slices.Clone(r.Names.Branches), slices.Clone(r.Interfaces)
-		if edit != nil {
-			edit(next)
-		}
-		return next
+	file := firstFile(c.first)
+	a := signThenLeave(t, file, c.inputs, c.secure)
+	if c.before != nil {
+		a.enrol(edited(file, c.before))
 	}
-	marketOf := func(r *grid.Region) grid.Market {
-		m := grid.Market{Penalties: grid.DefaultMarket().Penalties}
-		m.Contingencies.All = c.secure
-		for _, f := range r.Interfaces {
-			m.Interfaces = append(m.Interfaces, f.Interface)
-		}
-		return m
-	}
-	regions := pooltest.Regions(4, 4)
-	for _, id := range []int{2, 6, 11, 12} {
-		regions[1].Branch(id).LimitMW = 900
-	}
-	regions[1] = edited(regions[1], c.first)
-	file := edited(regions[1], nil)
-	p := pooltest.NewOn(regions, marketOf(file))
-	basis := &dispatch.Basis{EarlierKey: p.EnrolStandIn(2)}
-	p.Regions[1] = edited(file, c.input)
-	last := p.Open().Save()
+	a.enrol(edited(file, c.next))
+	return a.refit(t)
+}
 
-	next := edited(file, c.next)
-	p.Regions[1] = next
-	if tie := next.Branch(12); tie.From != 14 || tie.To != 3 {
-		far := p.Regions[2].Branch(12)
-		far.From, far.To = tie.From, tie.To
-		basis.Key = p.EnrolStandInsAfter(map[int]*grid.Region{2: file, 3: nil})[2]
-	} else {
-		basis.Key = p.EnrolStandInsAfter(map[int]*grid.Region{2: file})[2]
-	}
-	if c.twice {
-		basis.Key = p.EnrolStandInsAfter(map[int]*grid.Region{2: next})[2]
-	}
-	if len(next.Interfaces) > 0 {
-		p.SetMarket(marketOf(next))
-	}
-	g, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{2})
-	if basis.Signed = p.StandIns(last)[1]; !g.Needs(2, last.Parts[1].Covered).EarlierKey {
-		basis.EarlierKey = pool.Hash{}
-	}
-	_, f, err := g.Refit(last.Parts[1], basis)
-	if err != nil {
-		t.Fatal(err)
-	}
-	pooltest.Expect(t, "opening it", pooltest.ErrorOf(dispatch.OpenStandIn(p.Pool.Current(), 2, f)), "")
-	x, _ := interior.Thaw(f)
-	return &x.Equipment
+func status(branch int, closed bool) grid.Inputs {
+	return grid.Inputs{Outages: []grid.Outage{{Branch: branch, InService: closed}}}
+}
+
+func rateA(branch int, mw float64) grid.Inputs {
+	return grid.Inputs{Ratings: []grid.Rating{{Branch: branch, RateA: &mw}}}
+}
+
+func bounded(id int, lowMW, highMW grid.Bound) grid.Inputs {
+	return grid.Inputs{Interfaces: []grid.InterfaceLimit{{Interface: id, MinMW: &lowMW, MaxMW: &highMW}}}
 }
 
 func all(edits ...func(*grid.Region)) func(*grid.Region) {
@@ -94,10 +151,6 @@ func ends(branch, from, to int) func(*grid.Region) {
 
 func rated(branch int, mw float64) func(*grid.Region) {
 	return func(r *grid.Region) { r.Branch(branch).LimitMW = mw }
-}
-
-func called(branch int, name string) func(*grid.Region) {
-	return func(r *grid.Region) { r.Names.Branches = grid.NameList{{ID: branch, Name: name}} }
 }
 
 func out(branch int) func(*grid.Region) {
@@ -127,41 +180,66 @@ func sum(lowMW, highMW grid.Bound, branches ...int) func(*grid.Region) {
 	}
 }
 
-func TestAHeldBranchWithOtherEndsKeepsItsInputsIfItIsTheSameBranch(t *testing.T) {
+// newTie adds branch 200 from bus 2 to region 3.
+func newTie(mwPerRad float64) func(*grid.Region) {
+	return func(r *grid.Region) {
+		b := grid.Branch{ID: 200, From: 2, To: 3, InService: true, MWPerRad: mwPerRad, LimitMW: 900}
+		r.Ties = append(r.Ties, grid.Tie{Branch: b, Neighbour: 3})
+	}
+}
+
+// retired takes branch 200 away.
+func retired(r *grid.Region) {
+	r.Lines = slices.DeleteFunc(r.Lines, func(l grid.Branch) bool { return l.ID == 200 })
+	r.Ties = slices.DeleteFunc(r.Ties, func(t grid.Tie) bool { return t.ID == 200 })
+}
+
+func inputsFrom(branch int, interval uint64) func(*grid.Region) {
+	return func(r *grid.Region) { r.Register.Branches = grid.Entries{{ID: branch, InputsFrom: interval}} }
+}
+
+func angle(mw float64) func(*grid.Region) {
+	return func(r *grid.Region) { r.Branch(6).AngleLimitMW = mw }
+}
+
+func TestAHeldBranchHasItsFilesFiguresButForItsInputs(t *testing.T) {
 	const open = -1
+	spare, shut := newLine(6, 10), status(6, true)
 	for name, c := range map[string]struct {
 		rebuilding
 		branch int
 		wantMW float64
 	}{
-		"an open tie is turned":            {rebuilding{input: out(12), next: ends(12, 3, 14)}, 12, open},
-		"a derated tie is turned":          {rebuilding{input: rated(12, 20), next: ends(12, 3, 14)}, 12, 20},
-		"an open tie lands elsewhere":      {rebuilding{first: called(12, "A"), input: out(12), next: ends(12, 14, 7)}, 12, open},
-		"an uprated line is turned":        {rebuilding{input: rated(6, 950), next: ends(6, 10, 6)}, 6, 950},
-		"a named line moves":               {rebuilding{first: called(6, "A"), input: rated(6, 950), next: ends(6, 2, 14)}, 6, 950},
-		"its file rerates it too":          {rebuilding{next: all(ends(6, 10, 6), rated(6, 950))}, 6, 950},
-		"its file has it open":             {rebuilding{first: all(newLine(6, 10), out(6)), input: closed(6), next: ends(6, 10, 6)}, 6, 900},
-		"a derated one may have moved":     {rebuilding{input: rated(6, 20), next: ends(6, 2, 10)}, 6, 20},
-		"an uprated one may have":          {rebuilding{input: rated(6, 950), next: ends(6, 2, 10)}, 6, 900},
-		"an open one may have":             {rebuilding{input: out(12), next: ends(12, 14, 7)}, 12, open},
-		"two files came between":           {rebuilding{input: rated(6, 20), next: ends(6, 10, 6), twice: true}, 6, 20},
-		"closed, and turned two files ago": {rebuilding{first: out(6), input: closed(6), next: all(ends(6, 10, 6), newLine(2, 10)), twice: true}, 6, 900},
-		"uprated, and turned then":         {rebuilding{input: rated(6, 950), next: all(ends(6, 10, 6), newLine(2, 10)), twice: true}, 6, 950},
-		"turned and derated then":          {rebuilding{next: all(ends(6, 10, 6), rated(6, 20)), twice: true}, 6, 20},
-		"and with a new line":              {rebuilding{next: all(ends(6, 10, 6), rated(6, 20), newLine(2, 10)), twice: true}, 6, 20},
-		"it can no longer be closed":       {rebuilding{first: all(newLine(6, 10), out(6)), input: closed(6), next: func(r *grid.Region) { r.Branch(6).MWPerRad = 1e-10 }}, 6, open},
-		"another has its number":           {rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 2, 10), called(6, "B"))}, 6, 900},
-		"another has an open one's":        {rebuilding{first: all(newLine(6, 10), called(6, "A")), input: out(6), next: all(ends(6, 2, 10), called(6, "B"))}, 6, 900},
-		"another has its name":             {rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 10, 6), called(11, "A"))}, 6, 900},
-		"another has its place":            {rebuilding{input: rated(6, 20), next: all(ends(6, 2, 10), newLine(6, 10))}, 6, 900},
-		"it keeps no end":                  {rebuilding{first: newLine(6, 10), input: out(6), next: ends(6, 2, 14)}, 6, 900},
-		"nor after two files":              {rebuilding{input: rated(6, 20), next: ends(6, 2, 14), twice: true}, 6, 900},
+		"an open tie lands elsewhere":          {rebuilding{inputs: status(12, false), next: ends(12, 14, 7)}, 12, open},
+		"a derated tie does":                   {rebuilding{inputs: rateA(12, 20), next: ends(12, 14, 7)}, 12, 20},
+		"an uprated line moves":                {rebuilding{inputs: rateA(6, 950), next: ends(6, 2, 14)}, 6, 950},
+		"an open one does":                     {rebuilding{first: spare, inputs: status(6, false), next: ends(6, 2, 14)}, 6, open},
+		"its file rerates it":                  {rebuilding{next: rated(6, 950)}, 6, 950},
+		"and did so two files ago":             {rebuilding{before: rated(6, 20), next: rated(6, 20)}, 6, 20},
+		"its file has it open":                 {rebuilding{first: all(spare, out(6)), inputs: shut, next: ends(6, 2, 10)}, 6, 900},
+		"its file opens it":                    {rebuilding{first: spare, next: out(6)}, 6, open},
+		"but an input has it closed":           {rebuilding{first: spare, inputs: shut, next: out(6)}, 6, 900},
+		"its file closes it, and it was rated": {rebuilding{first: all(spare, out(6)), inputs: rateA(6, 20), next: closed(6)}, 6, 20},
+		"an input repeats the old rating":      {rebuilding{inputs: rateA(6, 900), next: rated(6, 950)}, 6, 900},
+		"an input is above the new one":        {rebuilding{inputs: rateA(6, 800), next: rated(6, 700)}, 6, 800},
+		"a derating, under a new angle limit":  {rebuilding{first: angle(500), inputs: rateA(6, 20), next: angle(450)}, 6, 20},
+		"a derating, over it":                  {rebuilding{first: angle(500), inputs: rateA(6, 480), next: angle(450)}, 6, 450},
+		"an input that an angle limit hid":     {rebuilding{first: angle(500), inputs: rateA(6, 700), next: angle(0)}, 6, 700},
+		"no input, and a wider one":            {rebuilding{first: angle(500), next: angle(550)}, 6, 550},
+		"its inputs count only from later":     {rebuilding{inputs: rateA(6, 20), next: inputsFrom(6, 2)}, 6, 900},
+		"they count from when it signed":       {rebuilding{inputs: rateA(6, 20), next: inputsFrom(6, 1)}, 6, 20},
+		"its outage no longer counts":          {rebuilding{first: spare, inputs: status(6, false), next: inputsFrom(6, 2)}, 6, 900},
+		"it can no longer be closed": {rebuilding{first: all(spare, out(6)), inputs: shut,
+			next: func(r *grid.Region) { r.Branch(6).MWPerRad = 1e-10 }}, 6, open},
+		"nor can a tie": {rebuilding{first: all(newTie(800), out(200)), inputs: status(200, true),
+			next: all(retired, newTie(1e-10), out(200))}, 200, open},
+		"an open line became a closed tie two files ago": {rebuilding{first: all(spare, out(200)),
+			before: all(retired, newTie(800)), next: all(retired, newTie(800))}, 200, 900},
+		"a tie that an input closed became a line then": {rebuilding{first: all(newTie(800), out(200)), inputs: status(200, true),
+			before: all(retired, spare, out(200)), next: all(retired, spare, out(200))}, 200, 900},
 	} {
 		t.Run(name, func(t *testing.T) {
-			file := pooltest.Regions(4, 4)[1]
-			newLine(6, 10)(file)
-			c.next(file)
-			switch b, want := c.heldRegion(t).Branch(c.branch), file.Branch(c.branch); {
+			switch b, want := c.heldRegion(t).Branch(c.branch), edited(firstFile(c.first), c.next).Branch(c.branch); {
 			case b == nil || !b.InService:
 				if c.wantMW != open {
 					t.Error("it is open")
@@ -173,41 +251,138 @@ func TestAHeldBranchWithOtherEndsKeepsItsInputsIfItIsTheSameBranch(t *testing.T)
 	}
 }
 
-func TestANewFileRaisesNoRatingThatAHeldRegionGaveByAnInput(t *testing.T) {
-	angle := func(mw float64) func(*grid.Region) { return func(r *grid.Region) { r.Branch(6).AngleLimitMW = mw } }
-	emergency := func(mw float64) func(*grid.Region) { return func(r *grid.Region) { r.Branch(6).EmergencyMW = mw } }
+func TestAHeldLineThatBecomesATieKeepsItsStatusAndSoDoesATieThatBecomesALine(t *testing.T) {
+	for i := range 8 {
+		was, is, filed, signed := newTie(800), newLine(2, 10), out(200), i&4 != 0
+		if i&1 != 0 {
+			was, is = is, was
+		}
+		if i&2 != 0 {
+			filed = closed(200)
+		}
+		c := rebuilding{first: all(was, filed), inputs: status(200, signed), next: all(retired, is, filed)}
+		if b := c.heldRegion(t).Branch(200); (b != nil && b.InService) != signed {
+			t.Errorf("in case %d it is held as %+v", i, b)
+		}
+	}
+}
+
+func TestAHeldInterfaceHasItsFilesLimitsButForItsInputs(t *testing.T) {
+	const angles = 1_000_000_006
+	none, first, spare := grid.NoBound(), sum(-500, 20, 6), all(newLine(6, 10), uneven(-50, 60))
+	most := grid.Inputs{Interfaces: []grid.InterfaceLimit{{Interface: 1, MaxMW: new(grid.Bound(15))}}}
 	for name, c := range map[string]struct {
 		rebuilding
-		want [2]float64
+		want [2]grid.Bound
 	}{
-		"a derating, under a new angle limit": {rebuilding{first: angle(500), input: rated(6, 20), next: angle(450)}, [2]float64{20}},
-		"a derating, over it":                 {rebuilding{first: angle(500), input: rated(6, 480), next: angle(450)}, [2]float64{450}},
-		"an uprating, under it":               {rebuilding{first: angle(2000), input: rated(6, 950), next: angle(1900)}, [2]float64{950}},
-		"no input, and a wider one":           {rebuilding{first: angle(500), next: angle(550)}, [2]float64{550}},
-		"a derating, under a new rating":      {rebuilding{input: rated(6, 20), next: rated(6, 950)}, [2]float64{20}},
-		"a derating, over one":                {rebuilding{input: rated(6, 800), next: rated(6, 700)}, [2]float64{700}},
-		"an emergency derating":               {rebuilding{first: emergency(910), input: emergency(905), next: emergency(950), secure: true}, [2]float64{900, 905}},
-		"none":                                {rebuilding{first: emergency(910), next: emergency(950), secure: true}, [2]float64{900, 950}},
+		"reversed":                 {rebuilding{first: first, next: sum(-20, 500, -6)}, [2]grid.Bound{-20, 500}},
+		"wider":                    {rebuilding{first: first, next: sum(-600, 30, 6)}, [2]grid.Bound{-600, 30}},
+		"tighter, two files ago":   {rebuilding{first: first, before: sum(-400, 10, 6), next: sum(-400, 10, 6)}, [2]grid.Bound{-400, 10}},
+		"an input has one limit":   {rebuilding{first: first, inputs: most, next: sum(-600, 30, 6)}, [2]grid.Bound{-600, 15}},
+		"it repeats the old ones":  {rebuilding{first: first, inputs: bounded(1, -500, 20), next: sum(-600, 30, 6)}, [2]grid.Bound{-500, 20}},
+		"it is looser":             {rebuilding{first: first, inputs: bounded(1, -600, 30), next: sum(-400, 10, 6)}, [2]grid.Bound{-600, 30}},
+		"it crosses the file's":    {rebuilding{first: first, inputs: most, next: sum(30, 40, 6)}, [2]grid.Bound{30, 40}},
+		"the sum is redrawn":       {rebuilding{first: first, inputs: most, next: sum(-500, 20, 11)}, [2]grid.Bound{-500, 15}},
+		"angle limits are widened": {rebuilding{first: spare, inputs: bounded(angles, -500, 500), next: rated(2, 800)}, [2]grid.Bound{-500, 500}},
+		"their line is out":        {rebuilding{first: spare, inputs: status(6, false), next: uneven(5, 70)}, [2]grid.Bound{-none, none}},
+		"it is open in the files":  {rebuilding{first: all(spare, out(6)), next: uneven(5, 70)}, [2]grid.Bound{-none, none}},
+		"an input has closed it":   {rebuilding{first: all(spare, out(6)), inputs: status(6, true), next: uneven(-50, 70)}, [2]grid.Bound{-50, 70}},
+		"the file closes it":       {rebuilding{first: all(spare, out(6)), next: closed(6)}, [2]grid.Bound{-50, 60}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if b := c.heldRegion(t).Branch(6); [2]float64{b.LimitMW, b.EmergencyMW} != c.want {
-				t.Errorf("it is held as %+v", b)
+			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
+				t.Errorf("it is held as %+v", f)
 			}
 		})
 	}
 }
 
-func TestAHeldLineHasAnUnevenAngleLimitJustWhileItIsClosed(t *testing.T) {
-	first := all(newLine(6, 10), uneven(-50, 60))
-	if f := (rebuilding{first: first, input: out(6), next: uneven(5, 70)}).heldRegion(t).Interfaces[0]; !f.Equal(f.Unlimited()) {
-		t.Errorf("an open line has %+v", f)
+// Region 2 signs, and is away while one to four files come into force, some of them with a dispatch between.
+func TestARegionIsHeldOnTheNetworkThatItsAgentWouldBid(t *testing.T) {
+	t.Parallel()
+	for seed := range longtest.Choose[uint64](100, 1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		file, in, secure := firstFile(withSpares), randomInputs(random), random.IntN(3) == 0
+		a := signThenLeave(t, file, in, secure)
+		for left := random.IntN(4); left >= 0; left-- {
+			file = edited(file, randomChange(random))
+			if a.enrol(file); left > 0 && random.IntN(2) == 0 {
+				continue
+			}
+			held, bid := a.refit(t), bidOf(t, file, in)
+			closed := slices.DeleteFunc(bid.Lines, func(l grid.Branch) bool { return !l.InService })
+			if !slices.Equal(held.Lines, closed) || !slices.Equal(held.Ties, bid.Ties) || !held.Interfaces[0].Equal(bid.Interfaces[0]) {
+				t.Fatalf("seed %d: it is held on\n%+v\nand would bid\n%+v", seed, held, bid)
+			}
+		}
 	}
-	if f := (rebuilding{first: all(first, out(6)), next: uneven(5, 70)}).heldRegion(t).Interfaces[0]; !f.Equal(f.Unlimited()) {
-		t.Errorf("a line that is open in the files has %+v", f)
+}
+
+func spareLine(id int) grid.Branch {
+	ends := [][2]int{{6, 10}, {2, 10}, {2, 14}}[id-200]
+	return grid.Branch{ID: id, From: ends[0], To: ends[1], InService: true, MWPerRad: 800, LimitMW: 900, EmergencyMW: 950}
+}
+
+func withSpares(r *grid.Region) {
+	r.Lines = append(r.Lines, spareLine(200), spareLine(201), spareLine(202))
+	sum(-900, 900, 6)(r)
+}
+
+func someMW(random *rand.Rand) float64 { return []float64{700, 800, 900, 950}[random.IntN(4)] }
+
+func randomInputs(random *rand.Rand) (in grid.Inputs) {
+	for range random.IntN(6) {
+		switch spare := 200 + random.IntN(3); random.IntN(4) {
+		case 0:
+			in.Ratings = append(in.Ratings, grid.Rating{Branch: spare, RateA: new(someMW(random))})
+		case 1:
+			in.Ratings = append(in.Ratings, grid.Rating{Branch: spare, RateC: new(someMW(random))})
+		case 2:
+			in.Outages = append(in.Outages, grid.Outage{Branch: spare, InService: random.IntN(3) == 0})
+		case 3:
+			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: 1, MaxMW: new(grid.Bound(someMW(random)))})
+		}
 	}
-	if f := (rebuilding{first: all(first, out(6)), input: closed(6), next: uneven(-50, 70)}).heldRegion(t).Interfaces[0]; f.MinMW != -50 {
-		t.Errorf("a closed line has %+v", f)
+	return in
+}
+
+func randomChange(random *rand.Rand) func(*grid.Region) {
+	return func(r *grid.Region) {
+		id := 200 + random.IntN(3)
+		b := r.Branch(id)
+		if b == nil { // its retirement is undone
+			r.Lines = append(r.Lines, spareLine(id))
+			slices.SortFunc(r.Lines, func(a, b grid.Branch) int { return a.ID - b.ID })
+			return
+		}
+		switch random.IntN(8) {
+		case 0:
+			b.LimitMW = someMW(random)
+		case 1:
+			b.EmergencyMW = someMW(random)
+		case 2:
+			b.InService = !b.InService
+		case 3:
+			b.AngleLimitMW = someMW(random)
+		case 4:
+			b.From, b.To, b.MWPerRad = 6, 14, someMW(random)
+		case 5:
+			r.Interfaces[0].MaxMW = grid.Bound(someMW(random))
+		case 6:
+			r.Lines = append(r.Lines, grid.Branch{ID: max(300, r.Lines[len(r.Lines)-1].ID+1), From: 6, To: 14, InService: true, MWPerRad: 500})
+		case 7:
+			r.Lines = slices.DeleteFunc(r.Lines, func(l grid.Branch) bool { return l.ID == id })
+		}
 	}
+}
+
+// bidOf is what an agent with some inputs would bid under N-1. Those for a retired line wait.
+func bidOf(t *testing.T, file *grid.Region, in grid.Inputs) *grid.Region {
+	var plans schedule.Schedule
+	plans.Add(1, in)
+	bid, err := file.With(plans.Inputs(file, 9))
+	pooltest.Expect(t, "the bid", err, "")
+	return bid.Under(marketOf(file, true), nil)
 }
 
 func TestAHeldLineKeepsEndsThatItSignedAfterItsEnrolment(t *testing.T) {
@@ -222,69 +397,6 @@ func TestAHeldLineKeepsEndsThatItSignedAfterItsEnrolment(t *testing.T) {
 	}
 }
 
-func TestAHeldLineKeepsItsRatingUnderAnotherNumber(t *testing.T) {
-	if openbug.Expect(t, "it is rated 900") {
-		return
-	}
-	c := rebuilding{first: called(6, "A"), input: rated(6, 20), next: all(ends(6, 2, 10), newLine(6, 10), called(200, "A"))}
-	if mw := c.heldRegion(t).Branch(200).LimitMW; mw != 20 {
-		t.Errorf("it is rated %g", mw)
-	}
-}
-
-func TestAHeldInterfaceHasItsNewFilesLimitsAndTheInputsThatOutlastThat(t *testing.T) {
-	none, first := grid.NoBound(), sum(-500, 20, 6)
-	for name, c := range map[string]struct {
-		rebuilding
-		want [2]grid.Bound
-	}{
-		"reversed":                     {rebuilding{next: sum(-20, 500, -6)}, [2]grid.Bound{-20, 500}},
-		"another sum":                  {rebuilding{input: sum(-5, 5, 6), next: sum(-500, 20, 11)}, [2]grid.Bound{-500, 20}},
-		"new limits":                   {rebuilding{next: sum(-400, 10, 6)}, [2]grid.Bound{-400, 10}},
-		"new limits that cross":        {rebuilding{next: sum(30, 40, 6)}, [2]grid.Bound{30, 40}},
-		"new limits, two files ago":    {rebuilding{next: all(newLine(2, 10), sum(-400, 10, 6)), twice: true}, [2]grid.Bound{-400, 10}},
-		"an input has one old limit":   {rebuilding{input: sum(-100, 20, 6), next: sum(-500, 500, 6)}, [2]grid.Bound{-100, 20}},
-		"an input has both":            {rebuilding{input: first, next: sum(-600, 30, 6)}, [2]grid.Bound{-500, 20}},
-		"it has an earlier file's":     {rebuilding{input: first, next: all(newLine(2, 10), sum(-600, 30, 6)), twice: true}, [2]grid.Bound{-500, 20}},
-		"enlarged":                     {rebuilding{input: sum(-600, 20, 6), next: sum(-500, 10, 6, 11)}, [2]grid.Bound{-600, 10}},
-		"dropped":                      {rebuilding{input: sum(-5, 5, 6), next: func(r *grid.Region) { r.Interfaces = nil }}, [2]grid.Bound{-none, none}},
-		"turned with its sign":         {rebuilding{input: sum(-600, 30, 6), next: all(ends(6, 10, 6), sum(-500, 20, -6))}, [2]grid.Bound{-600, 30}},
-		"other equipment changes":      {rebuilding{input: sum(-600, 30, 6), next: newLine(2, 10)}, [2]grid.Bound{-600, 30}},
-		"tighter inputs":               {rebuilding{input: sum(-5, 5, 6), next: sum(-600, 30, 6)}, [2]grid.Bound{-5, 5}},
-		"looser inputs":                {rebuilding{input: sum(-600, 30, 6), next: sum(-400, 10, 6)}, [2]grid.Bound{-400, 10}},
-		"an input crosses it":          {rebuilding{input: sum(-500, 5, 6), next: sum(10, 20, 6)}, [2]grid.Bound{-500, 5}},
-		"reversed, two files ago":      {rebuilding{next: sum(-20, 500, -6), twice: true}, [2]grid.Bound{-20, 20}},
-		"replaced, two files ago":      {rebuilding{next: sum(-600, 10, 11), twice: true}, [2]grid.Bound{-500, 10}},
-		"and with other new equipment": {rebuilding{next: all(newLine(2, 10), sum(-20, 500, -6)), twice: true}, [2]grid.Bound{-20, 20}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c.first = first
-			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
-				t.Errorf("it is held as %+v", f)
-			}
-		})
-	}
-}
-
-func TestAHeldLineThatWasOpenSomewhereHasItsNewFilesAngleLimits(t *testing.T) {
-	for name, c := range map[string]struct {
-		rebuilding
-		want [2]grid.Bound
-	}{
-		"turned":             {rebuilding{input: closed(6), next: all(ends(6, 10, 6), uneven(-60, 50))}, [2]grid.Bound{-60, 50}},
-		"tighter":            {rebuilding{input: closed(6), next: uneven(-50, 30)}, [2]grid.Bound{-50, 30}},
-		"wider":              {rebuilding{input: closed(6), next: uneven(-50, 70)}, [2]grid.Bound{-50, 70}},
-		"closed by the file": {rebuilding{next: closed(6)}, [2]grid.Bound{-50, 60}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c.first = all(newLine(6, 10), uneven(-50, 60), out(6))
-			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
-				t.Errorf("it is held as %+v", f)
-			}
-		})
-	}
-}
-
 func TestAnUndispatchedRegionsOpenLineHasNoAngleLimit(t *testing.T) {
 	regions := pooltest.Regions(4, 4)
 	all(newLine(6, 10), uneven(5, 60), out(6))(regions[1])
@@ -296,103 +408,5 @@ func TestAnUndispatchedRegionsOpenLineHasNoAngleLimit(t *testing.T) {
 	}
 	if f := held.Ratings.Interfaces[0]; !f.Equal(f.Unlimited()) {
 		t.Errorf("it is held as %+v", f)
-	}
-}
-
-// reEnded refits region 2 after branch 200 has gone from its own bus 10 to region 3's bus 3, or back. It reports whether that is held closed.
-func reEnded(t *testing.T, toTie, filedClosed, signedClosed bool) bool {
-	t.Helper()
-	files := func(tie, closed bool) []*grid.Region {
-		regions := pooltest.Regions(4, 4)
-		b := grid.Branch{ID: 200, From: 2, To: 10, InService: closed, MWPerRad: 800, LimitMW: 900}
-		if own, far := regions[1], regions[2]; tie {
-			b.To = 3
-			own.Ties, far.Ties = append(own.Ties, grid.Tie{Branch: b, Neighbour: 3}), append(far.Ties, grid.Tie{Branch: b, Neighbour: 2})
-		} else {
-			own.Lines = append(own.Lines, b)
-		}
-		called(200, "A")(regions[1])
-		return regions
-	}
-	before := files(!toTie, filedClosed)
-	p := pooltest.NewOn(files(!toTie, filedClosed), grid.Market{Penalties: grid.DefaultMarket().Penalties})
-	basis := &dispatch.Basis{EarlierKey: p.EnrolStandIn(2)}
-	copy(p.Regions, files(!toTie, signedClosed))
-	last := p.Open().Save()
-	basis.Signed = p.StandIns(last)[1]
-	copy(p.Regions, files(toTie, filedClosed))
-	basis.Key = p.EnrolStandInsAfter(map[int]*grid.Region{2: before[1], 3: before[2]})[2]
-	g, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{2})
-	_, f, err := g.Refit(last.Parts[1], basis)
-	if err != nil {
-		t.Fatal(err)
-	}
-	pooltest.Expect(t, "opening it", pooltest.ErrorOf(dispatch.OpenStandIn(p.Pool.Current(), 2, f)), "")
-	x, _ := interior.Thaw(f)
-	b := x.Equipment.Branch(200)
-	return b != nil && b.InService
-}
-
-func TestAHeldLineThatBecomesATieKeepsItsStatusAndSoDoesATieThatBecomesALine(t *testing.T) {
-	for i := range 8 {
-		toTie, filed, signed := i&1 != 0, i&2 != 0, i&4 != 0
-		if held := reEnded(t, toTie, filed, signed); held != signed {
-			t.Errorf("becoming a tie: %v, closed in the files: %v, as signed: %v, as held: %v", toTie, filed, signed, held)
-		}
-	}
-}
-
-func TestAHeldRegionTellsItsInputsFromItsFormerFilesFigures(t *testing.T) {
-	rating := func(r *grid.Region) float64 { return r.Branch(6).LimitMW }
-	limit := func(r *grid.Region) float64 { return float64(r.Interfaces[0].MaxMW) }
-	for name, c := range map[string]struct {
-		rebuilding
-		figure func(*grid.Region) float64
-		wantMW float64
-	}{
-		"a file lifts a limit":         {rebuilding{first: sum(-500, 20, 6), next: sum(-500, 30, 6)}, limit, 30},
-		"it was lowered two files ago": {rebuilding{first: sum(-500, 20, 6), next: sum(-500, 10, 6), twice: true}, limit, 10},
-		"so was a rating":              {rebuilding{next: rated(6, 20), twice: true}, rating, 20},
-		"a rating was raised then":     {rebuilding{next: rated(6, 950), twice: true}, rating, 950},
-		"an input repeats a rating":    {rebuilding{input: rated(6, 900), next: rated(6, 950)}, rating, 900},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if openbug.Expect(t, "it is held at") {
-				return
-			}
-			if mw := c.figure(c.heldRegion(t)); mw != c.wantMW {
-				t.Errorf("it is held at %g MW", mw)
-			}
-		})
-	}
-}
-
-func TestAHeldRegionKeepsAnInputThatWidensItsAngleLimits(t *testing.T) {
-	if openbug.Expect(t, "it is held as") {
-		return
-	}
-	c := rebuilding{first: uneven(-50, 60), input: uneven(-500, 500), next: newLine(2, 10)}
-	if f := c.heldRegion(t).Interfaces[0]; f.MinMW != -500 || f.MaxMW != 500 {
-		t.Errorf("it is held as %+v", f)
-	}
-}
-
-func TestAHeldInterfaceHasTheWiderLimitsOfItsNewFile(t *testing.T) {
-	for name, c := range map[string]struct {
-		rebuilding
-		want [2]grid.Bound
-	}{
-		"new limits": {rebuilding{next: sum(-600, 30, 6)}, [2]grid.Bound{-600, 30}},
-		"reversed two files ago, with other new equipment": {rebuilding{next: all(newLine(2, 10), sum(-20, 500, -6)), twice: true}, [2]grid.Bound{-20, 500}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if openbug.Expect(t, "it is held as") {
-				return
-			}
-			c.first = sum(-500, 20, 6)
-			if f := c.heldRegion(t).Interfaces[0]; [2]grid.Bound{f.MinMW, f.MaxMW} != c.want {
-				t.Errorf("it is held as %+v", f)
-			}
-		})
 	}
 }

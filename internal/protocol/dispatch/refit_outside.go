@@ -1,54 +1,65 @@
 package dispatch
 
 import (
+	"errors"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
 )
 
-// takeOutsideLinks follows the links from the outside that a member with no gateway has retired or built. No roster has those.
-// It changes only what the region states of them, and which figures its held outputs are on. interior.Rescheduled moves the power.
-//
-// A link is new only if the earlier enrolled stand-in lacks it, since one that was signed under format 3 has its MW and no trade.
-// That one is known only if the region's other equipment has changed too.
-// Nor is a link new that the region signed, unless a refit has retired it: the region may have built it without enrolling.
-func (r *refit) takeOutsideLinks(earlier *interior.Fixed, signed *model.Frozen, held *model.Outputs) {
-	enrolled := r.enrolled.Trade
-	if len(r.enrolled.Buses) == 0 || len(r.Trade.Networks)+len(enrolled.Networks) > 0 || len(r.Trade.Links)+len(enrolled.Links) > grid.MaxInterchange {
-		return
+// takeOutsideLinks gives a member that has no gateway the links from the outside that its enrolled file has.
+// One that it signed for keeps its MW, at the file's bus. held are the outputs that go with the signed stand-in.
+func (r *refit) takeOutsideLinks(signed *model.Frozen, held *model.Outputs) error {
+	was, filed := signed.Trade, r.enrolled.Trade
+	switch {
+	case len(was.Networks)+len(filed.Networks) > 0: // see sameOutside
+		return nil
+	case was.IsZero() && (filed.IsZero() || signed.Unmarked): // format 3 signed a link's MW as a load, with no trade
+		return nil
+	case !was.Plausible() || !filed.Plausible():
+		return errors.New("its links from the outside are implausible")
 	}
-	has := func(t grid.Trade, link int) bool {
-		return slices.ContainsFunc(t.Links, func(l grid.OutsideLink) bool { return l.ID == link })
-	}
-	heldOn, stated := signed.TradeOn(held.Ruled), signed.TradeOn(nil)
-	for i, l := range stated.Links {
-		stated.Links[i].InService = l.InService && has(enrolled, l.ID)
-	}
-	for _, l := range enrolled.Links {
-		if len(earlier.Buses) == 0 || has(earlier.Trade, l.ID) || has(stated, l.ID) && !signed.LinksRefitted {
-			continue
-		}
-		if !has(stated, l.ID) {
-			idle := l
-			idle.InService = false
-			r.Trade, heldOn, stated = withLink(r.Trade, idle), withLink(heldOn, idle), withLink(stated, idle)
-		}
-		stated = stated.On(grid.Trade{Links: []grid.OutsideLink{l}}.Figures())
-	}
-	for _, l := range r.Trade.Loads() {
-		if bus, own := r.Buses[l.Bus]; own {
-			bus.Idle = false
-			r.Buses[l.Bus] = bus
+	next := grid.Trade{Links: slices.Clone(filed.Links), Unserved: was.Unserved}
+	for i, l := range next.Links {
+		if at := slices.IndexFunc(was.Links, func(old grid.OutsideLink) bool { return old.ID == l.ID }); at >= 0 {
+			kept := was.Links[at]
+			kept.From, kept.To, kept.Ends = l.From, l.To, l.Ends
+			next.Links[i] = kept
 		}
 	}
-	r.Stated.Interchange, r.tookLinks = stated.Figures(), len(stated.Links) > 0
-	held.Ruled = heldOn.Unlike(r.Stated.Interchange)
+	if err := r.moveTrade(next); err != nil {
+		return err
+	}
+	heldWas := signed.TradeOn(held.Ruled)
+	heldNext := next.On(heldWas.Figures())
+	r.Stated.Interchange = next.On(signed.TradeOn(nil).Figures()).Figures()
+	loadMW := func(t grid.Trade) float64 { return model.Rounded(t.LoadMW(), model.StepsPerUnit) }
+	held.LoadMW = model.Rounded(held.LoadMW-loadMW(heldWas)+loadMW(heldNext), model.StepsPerUnit)
+	held.Ruled = heldNext.Unlike(r.Stated.Interchange)
+	return nil
 }
 
-func withLink(t grid.Trade, l grid.OutsideLink) grid.Trade {
-	t.Links = append(slices.Clone(t.Links), l)
-	slices.SortFunc(t.Links, func(a, b grid.OutsideLink) int { return a.ID - b.ID })
-	return t
+// moveTrade puts the buses' injections on another trade.
+func (r *refit) moveTrade(next grid.Trade) error {
+	moreMW := map[int]float64{}
+	for _, l := range r.Trade.Loads() {
+		moreMW[l.Bus] += l.MW
+	}
+	for _, l := range next.Loads() {
+		moreMW[l.Bus] -= l.MW
+	}
+	if slices.ContainsFunc(r.Trade.Unserved, func(l grid.Load) bool { return moreMW[l.Bus] != 0 }) {
+		return errors.New("it signed a shortage or a surplus at the end of a link that has changed")
+	}
+	for id, mw := range moreMW {
+		bus, own := r.Buses[id]
+		if !own {
+			return errors.New("a link from the outside ends at a bus that is not its own")
+		}
+		bus.NetMW, bus.Idle = bus.NetMW+mw, false
+		r.Buses[id], r.movedPower = bus, r.movedPower || mw != 0
+	}
+	r.Trade.Links = next.Links
+	return nil
 }

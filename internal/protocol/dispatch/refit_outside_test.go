@@ -1,10 +1,10 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -17,7 +17,7 @@ import (
 // endOfALink is a pool whose region 4, which holds no gateway, can be the end of a link from the outside.
 type endOfALink struct {
 	*pooltest.Pool
-	keys    [2]pool.Hash // the newest first
+	key     pool.Hash
 	part    dispatch.Part
 	standIn *model.Frozen
 }
@@ -41,7 +41,13 @@ func (p *endOfALink) enrol(at int, mw float64) {
 	line := r.Lines[0]
 	line.ID = 200 + len(r.Lines)
 	r.Lines = append(r.Lines, line)
-	p.keys = [2]pool.Hash{p.EnrolStandIn(4), p.keys[0]}
+	p.loadModel()
+}
+
+// loadModel enrols the region's data as another model of its network.
+func (p *endOfALink) loadModel() {
+	p.Regions[3].Register.Edition = fmt.Sprint(p.Pool.Pool.Current().Version)
+	p.key = p.EnrolStandIn(4)
 }
 
 // refit returns the region's stand-in as a dispatch after the newest enrolment uses it, and keeps what that dispatch would.
@@ -49,7 +55,7 @@ func (p *endOfALink) refit(t *testing.T) *model.StandIn {
 	t.Helper()
 	r := p.Pool.Pool.Current()
 	g, _ := dispatch.NewHolding(p.Pool.Pool, r, p.Latest().Head, []int{4})
-	part, f, err := g.Refit(p.part, &dispatch.Basis{Signed: p.standIn, Key: p.keys[0], EarlierKey: p.keys[1]})
+	part, f, err := g.Refit(p.part, &dispatch.Basis{Signed: p.standIn, Key: p.key})
 	pooltest.Expect(t, "the refit", err, "")
 	s, err := dispatch.OpenStandIn(r, 4, f)
 	pooltest.Expect(t, "opening it", err, "")
@@ -104,13 +110,24 @@ func TestAHeldRegionFollowsALinkFromTheOutsideThatIsRetiredOrBuilt(t *testing.T)
 }
 
 func TestAHeldRegionFollowsALinkFromTheOutsideToAnotherBus(t *testing.T) {
-	if openbug.Expect(t, "the link still ends at bus") {
-		return
-	}
 	p := heldAtTheEndOfALink(8)
-	p.enrol(1, 8)
-	if bus := p.refit(t).Trade.Links[0].To; bus != p.Regions[3].Buses[1].ID {
+	was, loadMW := p.standIn.BusMW, p.part.Outputs.LoadMW
+	p.enrol(1, 5)
+	s := p.refit(t)
+	if bus := s.Trade.Links[0].To; bus != p.Regions[3].Buses[1].ID {
 		t.Errorf("the link still ends at bus %d", bus)
+	}
+	if math.Abs(s.BusMW[0]-was[0]+8) > 0.001 || math.Abs(s.BusMW[1]-was[1]-8) > 0.001 || p.part.Outputs.LoadMW != loadMW {
+		t.Errorf("its injections go from %v to %v, and its load from %g to %g", was, s.BusMW, loadMW, p.part.Outputs.LoadMW)
+	}
+}
+
+func TestAHeldRegionGainsALinkFromTheOutsideThoughNothingElseChanges(t *testing.T) {
+	p := heldAtTheEndOfALink(0)
+	p.setLink(0, 8)
+	p.loadModel()
+	if p.refit(t); p.part.Outputs.LoadMW != 12 {
+		t.Errorf("it is held at a load of %g MW", p.part.Outputs.LoadMW)
 	}
 }
 
@@ -149,19 +166,18 @@ func (p *endOfALink) checkOtherLoad(enrol func(), moreMW float64) error {
 func TestAHeldLoadDiffersFromItsExportByNoMoreThanTheLinksThatItMayHaveRetired(t *testing.T) {
 	for moreMW, want := range map[float64]string{-1: "but signed for", 0: "", 8: "", 9: "but signed for"} {
 		p := heldAtTheEndOfALink(8)
-		pooltest.Expect(t, "the export", p.checkOtherLoad(func() { p.setLink(0, 0); p.EnrolStandIn(4) }, moreMW), want)
+		pooltest.Expect(t, "the export", p.checkOtherLoad(func() { p.setLink(0, 0); p.loadModel() }, moreMW), want)
 	}
 }
 
 func TestAnExportIsNotBlamedForALinkFromTheOutsideThatWasBuilt(t *testing.T) {
-	p := heldAtTheEndOfALink(0)
-	pooltest.Expect(t, "the export", p.checkOtherLoad(func() { p.enrol(0, 8) }, -8), "")
+	for moreMW, want := range map[float64]string{-9: "but signed for", -8: "", 1: "but signed for"} {
+		p := heldAtTheEndOfALink(0)
+		pooltest.Expect(t, "the export", p.checkOtherLoad(func() { p.enrol(0, 8) }, moreMW), want)
+	}
 }
 
 func TestAnExportsLoadIsComparedThoughItsHeldRegionHasBuiltALine(t *testing.T) {
-	if openbug.Expect(t, "another load passes") {
-		return
-	}
 	p := heldAtTheEndOfALink(0)
 	if p.checkOtherLoad(func() { p.enrol(0, 0) }, -8) == nil {
 		t.Error("another load passes")

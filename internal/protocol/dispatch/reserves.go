@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -85,16 +86,32 @@ func sameProduct(a, b grid.Product) bool {
 	return a.Name == b.Name && a.Direction == b.Direction && a.Minutes == b.Minutes
 }
 
-// keptReserves leaves out the awards and obligations whose numbers have lost their meaning since the last dispatch.
-func (g *Holding) keptReserves(awards model.Awards, owed []grid.Obligation) (model.Awards, []grid.Obligation) {
+// dropReserves takes from a stand-in and its outputs the awards and obligations whose numbers have lost their meaning
+// since the last dispatch, and what those awards cost.
+func (g *Holding) dropReserves(x *interior.Fixed, o *model.Outputs) {
 	was, is := g.then.Settings.Market.Products, g.now.Settings.Market.Products
 	dropped := func(product int) bool {
 		return product > min(len(was), len(is)) || !sameProduct(was[product-1], is[product-1])
 	}
-	return slices.DeleteFunc(slices.Clone(awards), func(a model.Award) bool { return dropped(a.Product) }),
-		slices.DeleteFunc(slices.Clone(owed), func(o grid.Obligation) bool {
+	for _, awards := range []*model.Awards{&x.Awards, &o.Awards} {
+		*awards = slices.DeleteFunc(slices.Clone(*awards), func(a model.Award) bool { return dropped(a.Product) })
+	}
+	for _, owed := range []*[]grid.Obligation{&x.Equipment.Obligations, &o.Obligations} {
+		*owed = slices.DeleteFunc(slices.Clone(*owed), func(o grid.Obligation) bool {
 			return dropped(o.Product) || o.Zone != 0 && !keepsZone(g.then, g.now, o.Zone)
 		})
+	}
+	x.AwardsPerH = slices.Clone(x.AwardsPerH)
+	for i, perH := range x.AwardsPerH {
+		if !dropped(i + 1) {
+			continue
+		}
+		less := *o
+		less.CostPerH, x.AwardsPerH[i] = model.RoundedPerH(o.CostPerH-perH), 0
+		if less.Validate() == nil { // a liar's figure must not leave a part that no dispatch can have
+			*o = less
+		}
+	}
 }
 
 // keepsZones allows new zones at the end, and a zone to gain or lose a generator that joins or leaves the pool.

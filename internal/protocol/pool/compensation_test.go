@@ -167,9 +167,9 @@ func TestAnEnrolledStandInMustKeepThePledge(t *testing.T) {
 	r := pledging(compensatedRing(-0.05, 0.1, 0.1, 0.1))
 	secret, _ := NewSecret(rand.Reader)
 	for pu, want := range map[float64]error{-0.05: nil, -0.2: ErrOvercompensated} {
-		e, key, _ := EnrolStandIn(r.Agents[0], nil, compensatedRing(pu, 0.1, 0.1, 0.1)[0], secret)
+		e, key, _ := EnrolStandIn(r.Agents[0], compensatedRing(pu, 0.1, 0.1, 0.1)[0], secret)
 		r.enrolled = map[int]*EnrolledStandIn{1: e}
-		if _, _, err := r.OpenEnrolled(1, key); err != want {
+		if _, err := r.OpenEnrolled(1, key); err != want {
 			t.Errorf("with a capacitor of %v: %v", pu, err)
 		}
 	}

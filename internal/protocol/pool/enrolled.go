@@ -53,13 +53,11 @@ func codeStandIns(c *wire.Coder, list *[]EnrolledStandIn) {
 }
 
 // EnrolStandIn makes the stand-in that goes with a region's enrolment, and returns its key.
-// before is the file that data replaces, or nil.
-func EnrolStandIn(m *Member, before, data *grid.Region, secret *Secret) (*EnrolledStandIn, Hash, error) {
+func EnrolStandIn(m *Member, data *grid.Region, secret *Secret) (*EnrolledStandIn, Hash, error) {
 	plain, err := interior.Enrol(data)
 	if err != nil {
 		return nil, Hash{}, fmt.Errorf("region %d: %w", data.ID, err)
 	}
-	plain.Changes, plain.Redrawn = interior.BranchChanges(before, data), interior.InterfaceChanges(before, data)
 	e, key := encryptStandIn(m, wire.Encode(plain), secret)
 	return e, key, nil
 }
@@ -167,37 +165,44 @@ func (r *Roster) takeStandIns(before *Roster, enrolled []*Member, list []Enrolle
 	return nil
 }
 
+// An OpenedStandIn is an enrolled one, taken apart.
+type OpenedStandIn struct {
+	interior.Fixed
+	Units map[int]interior.FixedUnit // by generator
+	File  *grid.Region               // see interior.Enrolled.File
+}
+
 // OpenEnrolled decrypts the stand-in that a region has enrolled, and sees that it has just the region's own equipment.
-// It also returns the region's units, by generator.
-func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units map[int]interior.FixedUnit, err error) {
+func (r *Roster) OpenEnrolled(region int, key Hash) (*OpenedStandIn, error) {
 	e, t := r.Enrolled(region), &r.Member(Agent(region)).Territory
 	if StandInKeyDigest(key) != e.KeyDigest {
-		return nil, nil, errors.New("that is not the key of the enrolled stand-in")
+		return nil, errors.New("that is not the key of the enrolled stand-in")
 	}
 	text, err := envelope.Decrypt(key, e.Cipher)
 	plain := new(interior.Enrolled)
 	if err := cmp.Or(err, r.decodeEnrolled(region, text, plain)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := t.checkEnrolled(region, plain); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := r.CheckCompensation(region, plain.Frozen.Wiring.Lines); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	x, err = interior.Thaw(&plain.Frozen)
+	x, err := interior.Thaw(&plain.Frozen)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	x.Stated, err = plain.Stated()
 	if err := cmp.Or(err, r.CheckStated(region, x.Stated)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	x.Changes, x.Redrawn, x.Out, units = plain.Changes, plain.Redrawn, plain.Out, map[int]interior.FixedUnit{}
+	opened := &OpenedStandIn{Fixed: *x, Units: map[int]interior.FixedUnit{}}
 	for i, u := range plain.Units {
-		units[t.Gens[i]] = u
+		opened.Units[t.Gens[i]] = u
 	}
-	return x, units, plain.CheckStatus()
+	opened.File, err = plain.File(x)
+	return opened, cmp.Or(err, plain.CheckStatus())
 }
 
 func (t *Territory) checkEnrolled(region int, e *interior.Enrolled) error {
@@ -205,21 +210,23 @@ func (t *Territory) checkEnrolled(region int, e *interior.Enrolled) error {
 	if w == nil || f.Equivalent.Region != region || !slices.Equal(w.Buses, t.Buses) || !t.HasTies(f.Equivalent.Ties) {
 		return errors.New("an enrolled stand-in must have just its region's buses and ties")
 	}
-	foreignLine := func(l grid.Branch) bool { return !t.hasLine(l.ID) || !l.InService }
-	foreignEnds := func(l model.Ends) bool { return !t.HasBus(l.From) || !t.HasBus(l.To) }
-	if slices.ContainsFunc(w.Lines, foreignLine) || slices.ContainsFunc(w.Open, foreignEnds) || len(w.Lines)+len(w.Open) != len(t.Lines) {
-		return errors.New("an enrolled stand-in must have just its region's lines")
+	var lines []int
+	for _, l := range slices.Concat(w.Lines, e.Out) {
+		lines = append(lines, l.ID)
 	}
-	if slices.ContainsFunc(e.Out, func(l grid.Branch) bool {
-		return !t.hasLine(l.ID) || foreignEnds(model.Ends{From: l.From, To: l.To}) || min(l.LimitMW, l.EmergencyMW) < 0 || max(l.LimitMW, l.EmergencyMW) > grid.MaxMW
-	}) {
-		return errors.New("an enrolled stand-in's open lines must be its region's own, with sane ratings")
+	slices.Sort(lines)
+	isOpen := func(l grid.Branch) bool { return !l.InService }
+	if !slices.Equal(lines, t.Lines) || slices.ContainsFunc(w.Lines, isOpen) || len(w.Open) > 0 {
+		return errors.New("an enrolled stand-in must have each of its region's lines once, and no other")
 	}
 	if has := (&grid.Region{Lines: slices.Concat(w.Lines, e.Out)}).Outline(); has.Capacitors && !t.Capacitors || has.Shifters && !t.Shifters {
 		return errors.New("an enrolled stand-in has a series capacitor or a phase shifter that its enrolment does not declare")
 	}
 	if len(f.HVDC)+len(f.Ratings.HVDC)+len(w.Terminals)+len(f.Awards)+len(f.Ratings.Obligations)+len(f.LossesMW) > 0 {
 		return errors.New("an enrolled stand-in has no links, reserves or losses")
+	}
+	if !wire.Equal(&f.Given, new(model.Given)) || len(f.AwardsPerH) > 0 {
+		return errors.New("an enrolled stand-in has no inputs and no costs")
 	}
 	insane := func(u interior.FixedUnit) bool { return u.MW < 0 || u.MW > u.CapacityMW || u.CapacityMW > grid.MaxMW }
 	if len(e.Units) != len(t.Gens) || slices.ContainsFunc(e.Units, insane) {

@@ -58,9 +58,20 @@ func TestAnEnrolledStandInHasJustItsRegionsEquipment(t *testing.T) {
 		{"buses and ties", func(e E) { e.Frozen.Equivalent.Ties[0].MWPerRad++ }},
 		{"region's lines", func(e E) { e.Frozen.Wiring.Lines[0].ID = 7 }},
 		{"region's lines", func(e E) { e.Frozen.Wiring.Lines[0].InService = false }},
-		{"region's lines", func(e E) { e.Frozen.Wiring.Open[0].From = 9 }},
-		{"region's lines", func(e E) { e.Frozen.Wiring.Open[0].To = 9 }},
-		{"region's lines", func(e E) { e.Frozen.Wiring.Open = nil }},
+		{"region's lines", func(e E) { e.Frozen.Wiring.Open = []model.Ends{{From: 2, To: 3}} }},
+		{"region's lines", func(e E) { e.Out = nil }},
+		{"region's lines", func(e E) { e.Out[0].ID = 1 }},
+		{"region's lines", func(e E) { e.Out[0].ID = 7 }},
+		{"branch 2", func(e E) { e.Out[0].From = 9 }},
+		{"branch 2", func(e E) { e.Out[0].To = 9 }},
+		{"branch 2", func(e E) { e.Out[0].LimitMW = -1 }},
+		{"branch 2", func(e E) { e.Out[0].EmergencyMW = 1e30 }},
+		{"", func(e E) { e.Notes = []interior.BranchNote{{Branch: 2, AngleLimitMW: 5}, {Branch: 3, InputsFrom: 9}} }},
+		{"the angle limit", func(e E) { e.Notes = []interior.BranchNote{{Branch: 3, AngleLimitMW: -5}} }},
+		{"that it lacks", func(e E) { e.Notes = []interior.BranchNote{{Branch: 7}} }},
+		{"ascending order", func(e E) { e.Notes = []interior.BranchNote{{Branch: 2}, {Branch: 2}} }},
+		{"no inputs", func(e E) { e.Frozen.Given.Rest.Outages = []grid.Outage{{Branch: 1}} }},
+		{"no costs", func(e E) { e.Frozen.AwardsPerH = []float64{1} }},
 		{"does not declare", func(e E) { e.Frozen.Wiring.Lines[0].MWPerRad = -100 }},
 		{"does not declare", func(e E) { e.Frozen.Wiring.Lines[0].ShiftMW = 1 }},
 		{"no links, reserves or losses", func(e E) { e.Frozen.Awards = model.Awards{{Gen: 1, Product: 1, MW: 5}} }},
@@ -81,7 +92,7 @@ func TestAnEnrolledStandInHasJustItsRegionsEquipment(t *testing.T) {
 		e := enrolStandIn(c.alter)
 		p, err := Found(e.Founding)
 		if err == nil {
-			_, _, err = p.Current().OpenEnrolled(1, e.key)
+			_, err = p.Current().OpenEnrolled(1, e.key)
 		}
 		expectError(t, err, c.want)
 	}
@@ -123,10 +134,10 @@ func TestOnlyAReplicaReadsAnEnrolledStandInFromThePoolsFile(t *testing.T) {
 	if _, got := standIn.Key(Replica(1), Keyring{SecretFromSeed(Hash{3})}); got {
 		t.Error("another party gets a key")
 	}
-	_, _, err = p.Current().OpenEnrolled(1, Hash{1})
+	_, err = p.Current().OpenEnrolled(1, Hash{1})
 	expectError(t, err, "not the key")
 	standIn.Cipher[0]++
-	_, _, err = p.Current().OpenEnrolled(1, e.key)
+	_, err = p.Current().OpenEnrolled(1, e.key)
 	expectError(t, err, "authentication failed")
 }
 

@@ -22,6 +22,7 @@ type Member struct {
 	Names        grid.Names  `json:"names,omitzero"`          // of its equipment
 	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
 	Register     Hash        `json:"register,omitzero"`       // see RegisterOf
+	OutsideLinks []LinkLoad  `json:"outside_links,omitempty"` // only with a Register
 	Gateways     Gateways    `json:"gateways,omitzero"`
 	Pledge       *Pledge     `json:"pledge,omitempty"`
 	Keys         Keys        `json:"keys"`
@@ -154,7 +155,7 @@ func (m *Member) Verify(poolName string) error {
 
 func (m *Member) checkShape() error {
 	t := &m.Territory
-	if err := m.checkOwnGateways(); err != nil {
+	if err := cmp.Or(m.checkOwnGateways(), m.checkOutsideLinks()); err != nil {
 		return err
 	}
 	if m.Party.IsReplica() {
@@ -238,6 +239,7 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	}
 	if hasRegister {
 		m.Register.Code(c)
+		wire.List(c, &m.OutsideLinks, grid.MaxInterchange)
 		if m.Register.IsZero() {
 			c.Fail("an empty digest of the register is not left out")
 		}

@@ -14,7 +14,11 @@ func (r *Roster) EnrolledInPast(region int) bool { return r.enrolledInPast[regio
 // decodeEnrolled goes by the format under which the region enrolled its stand-in.
 func (r *Roster) decodeEnrolled(region int, text []byte, e *interior.Enrolled) error {
 	if r.EnrolledInPast(region) {
-		return wire.Decode(text, Fields(func(c *wire.Coder) { coding.ReadEnrolled(c, e) }))
+		err := wire.Decode(text, Fields(func(c *wire.Coder) { coding.ReadEnrolled(c, e) }))
+		if e.Frozen.Wiring != nil {
+			e.Frozen.Wiring.Open = nil // which repeated the ends of e.Out
+		}
+		return err
 	}
 	return wire.Decode(text, e)
 }

@@ -57,7 +57,7 @@ func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
 
 // makeRefit takes a basis that lacks only its keys.
 func (a *absence) makeRefit(g *dispatch.Holding, kept dispatch.Part, basis *dispatch.Basis) (r refitted) {
-	if !g.AddKeys(basis, &kept, a.self.standInKey) {
+	if !g.AddKey(basis, &kept, a.self.standInKey) {
 		r.err = errors.New("the stand-in that it enrolled is not encrypted for this replica")
 		return r
 	}

@@ -77,6 +77,9 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if !dispatch.OwnLines(territory, res.Priced) {
 		return errors.New("it lists a tie, or another region's branch, among its own binding lines")
 	}
+	if !dispatch.OwnInputs(territory, &res.StandIn.Given) {
+		return errors.New("its stand-in has inputs for branches that are not the region's")
+	}
 	if res.Inputs > rep.Interval {
 		return errors.New("it dates its inputs from an interval that is yet to come")
 	}

@@ -121,33 +121,66 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 	return b.checkSums(part, hadOtherProducts(p, roster), lessMW, moreMW)
 }
 
-// otherLinksMW bounds how far a region's held load may have moved since it bid, with the links from the outside that it retired or built.
-// It gains one only along with other equipment. No roster or part shows that link, so nothing bounds it.
+// otherLinksMW bounds how far a region's held load may have moved since it bid, with the links from the outside that
+// its later enrolments have retired or built.
 func (b *Bid) otherLinksMW(p *pool.Pool, r *pool.Roster, part *dispatch.Part) (lessMW, moreMW float64) {
-	first, _ := p.Version(1)
-	if len(b.Data.Outside) > 0 || r.Enrolled(b.Region) == nil || r.Enrolled(b.Region) == first.Enrolled(b.Region) {
+	if len(b.Data.Outside) > 0 {
 		return 0, 0
 	}
-	territory, had := pool.TerritoryOf(b.Data), false
-	for version := 1; version <= r.Version; version++ {
-		then, _ := p.Version(version)
-		m := then.Member(pool.Agent(b.Region))
-		if m != nil && m.Territory.Equal(&territory) {
-			had = true
-		} else if had {
-			return math.Inf(1), math.Inf(1)
+	bid, gone, built := pool.LinkLoads(b.Data.Trade().On(part.Outputs.Ruled)), map[int]bool{}, map[pool.LinkLoad]bool{}
+	for _, m := range b.laterModels(p, r) {
+		for _, l := range bid {
+			gone[l.Link] = gone[l.Link] || !listsLink(m.OutsideLinks, l.Link)
+		}
+		for _, l := range m.OutsideLinks {
+			if gone[l.Link] || !listsLink(bid, l.Link) {
+				built[l] = true
+			}
 		}
 	}
-	for _, l := range b.Data.Trade().On(part.Outputs.Ruled).Links {
-		mw := grid.Trade{Links: []grid.OutsideLink{l}}.LoadMW()
-		lessMW, moreMW = lessMW+max(mw, 0), moreMW+max(-mw, 0)
+	widen := func(mw float64) { lessMW, moreMW = lessMW+max(-mw, 0), moreMW+max(mw, 0) }
+	for _, l := range bid {
+		if gone[l.Link] {
+			widen(-l.MW)
+		}
+	}
+	for l := range built {
+		widen(l.MW)
+		for _, ruled := range part.Outputs.Ruled {
+			if ruled.Network == grid.LinkFigures+l.Link { // no roster says which way the link runs
+				widen(ruled.ExportMW)
+				widen(-ruled.ExportMW)
+			}
+		}
 	}
 	return lessMW, moreMW
 }
 
-// hadOtherProducts reports whether a region that is held under a roster may have lost some of its awards to an amendment.
+func listsLink(list []pool.LinkLoad, link int) bool {
+	return slices.ContainsFunc(list, func(l pool.LinkLoad) bool { return l.Link == link })
+}
+
+// laterModels lists the enrolments of other network models that a region has made since the bid's, up to a roster.
+func (b *Bid) laterModels(p *pool.Pool, r *pool.Roster) (later []*pool.Member) {
+	register, had := pool.RegisterOf(b.Data), false
+	for version := 1; version <= r.Version; version++ {
+		then, _ := p.Version(version)
+		switch m := then.Member(pool.Agent(b.Region)); {
+		case m == nil:
+		case m.Register == register:
+			had = true
+		case had && !m.Register.IsZero():
+			later = append(later, m)
+		}
+	}
+	return later
+}
+
+// hadOtherProducts reports whether a region that is held under a roster may have lost awards to an amendment, and kept
+// their cost. It has only if it signed them before format 5.
 func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
-	for version := 1; version < r.Version; version++ {
+	first, _ := p.Version(1)
+	for version := 1; first.IsPast() && version < r.Version; version++ {
 		then, _ := p.Version(version)
 		next, _ := p.Version(version + 1)
 		if had := then.Settings.Market.Products; len(had) > 0 && !reflect.DeepEqual(had, next.Settings.Market.Products) {
@@ -158,7 +191,7 @@ func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
 }
 
 // checkSums catches a region that committed to one story, and signed the load or the cost of another.
-// A part that has lost awards keeps the cost that was signed, which may be more by as much as was offered of those.
+// One that mayLackAwards may have a cost that is more by as much as was offered of those.
 // Its load may be less or more than the bid's by so many MW.
 func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards bool, lessMW, moreMW float64) error {
 	var loadMW, sizeMW, costPerH, sizePerH float64

@@ -130,49 +130,73 @@ func (f *facts) lastSigned(now *pool.Roster, interval, covered uint64, region in
 		}
 		rated = rated || then.Settings.Market.Contingencies.On()
 		if e := next.Enrolled(region); next != then && e != nil {
-			amend(r, f.Enrolled(cmp.Or(then.Enrolled(region), e)), f.Enrolled(e), then.Settings.Market, next.Settings.Market, rated)
+			anew := then.Enrolled(region) == nil || then.Enrolled(region).Signature != e.Signature
+			amend(r, withInputs(f.Enrolled(e), r.Given, covered), anew, rated)
+			takeCapacities(r, f.Enrolled(e), then.Settings.Market, next.Settings.Market)
 		}
 		r, then = r.WithInterfaces(next.LimitableBy(region)), next
 	}
 	return r
 }
 
-// amend gives a held region the equipment that it has enrolled, and the figures that its last market had no use for.
-// before is what it had enrolled until then.
-func amend(r, before, enrolled *grid.Region, was, is grid.Market, rated bool) {
-	signed := r.Clone()
-	restate := func(b *grid.Branch) {
-		if old := signed.Branch(b.ID); old != nil && old.From == b.From && old.To == b.To {
-			filed := *cmp.Or(before.Branch(b.ID), b)
-			if filed.InService == b.InService {
-				b.InService = old.InService
-			}
-			if filed.LimitMW == b.LimitMW {
-				b.LimitMW = old.LimitMW
-			}
-			if rated && filed.EmergencyMW == b.EmergencyMW {
-				b.EmergencyMW = old.EmergencyMW
+// withInputs is a file with those inputs of some interval that it can take.
+func withInputs(file *grid.Region, given grid.Given, interval uint64) *grid.Region {
+	r := file.Clone()
+	branch := func(id int) *grid.Branch {
+		if r.Register.Entry(grid.BranchKind, id).InputsFrom > interval {
+			return new(grid.Branch)
+		}
+		return cmp.Or(r.Branch(id), new(grid.Branch))
+	}
+	for _, o := range given.Outages {
+		b := branch(o.Branch)
+		b.InService = o.InService && b.CanSwitchIn() == nil
+	}
+	for _, rating := range given.Ratings {
+		b := branch(rating.Branch)
+		b.LimitMW, b.EmergencyMW = *cmp.Or(rating.RateA, &b.LimitMW), *cmp.Or(rating.RateC, &b.EmergencyMW)
+	}
+	for _, l := range given.Interfaces {
+		for i, f := range r.Interfaces {
+			if next := f.With(l); f.ID == l.Interface && next.MinMW <= next.MaxMW {
+				r.Interfaces[i] = next
 			}
 		}
 	}
-	r.Lines, r.Ties = slices.Clone(enrolled.Lines), slices.Clone(enrolled.Ties)
-	for i := range r.Lines {
-		restate(&r.Lines[i])
+	return r
+}
+
+// amend gives a held region the network that it would bid, if it has enrolled anew.
+// If not, it gives only the figures that its markets have had no use for.
+func amend(r, bid *grid.Region, anew, rated bool) {
+	if anew {
+		r.Lines, r.Ties, r.Interfaces = bid.Lines, bid.Ties, slices.Clone(bid.Interfaces)
 	}
-	for i := range r.Ties {
-		restate(&r.Ties[i].Branch)
+	for _, place := range bid.Places(grid.BranchKind) {
+		if b := r.Branch(place.ID); b != nil && !rated {
+			b.EmergencyMW = bid.Branch(b.ID).EmergencyMW
+		}
 	}
-	for _, f := range enrolled.Interfaces {
+	for _, f := range bid.Interfaces {
 		if !slices.ContainsFunc(r.Interfaces, func(old grid.LimitedInterface) bool { return old.ID == f.ID }) {
 			r.Interfaces = append(r.Interfaces, f)
 		}
 	}
 	slices.SortFunc(r.Interfaces, func(a, b grid.LimitedInterface) int { return a.ID - b.ID })
-	for _, b := range enrolled.Buses {
+	for _, b := range bid.Buses {
 		if !slices.ContainsFunc(r.Buses, func(old grid.Bus) bool { return old.ID == b.ID }) {
 			r.Buses = append(r.Buses, grid.Bus{ID: b.ID})
 		}
 	}
+	for _, g := range bid.Gens {
+		if i := slices.IndexFunc(r.Gens, func(old grid.Gen) bool { return old.ID == g.ID }); i >= 0 {
+			r.Gens[i].Bus = g.Bus
+		}
+	}
+}
+
+// takeCapacities gives a held region's units those that it enrolled, once the pool comes to need them.
+func takeCapacities(r, enrolled *grid.Region, was, is grid.Market) {
 	for _, g := range enrolled.Gens {
 		i := slices.IndexFunc(r.Gens, func(old grid.Gen) bool { return old.ID == g.ID })
 		if i >= 0 && !was.Contingencies.LosesGens() && is.Contingencies.LosesGens() {

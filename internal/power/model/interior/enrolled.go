@@ -12,11 +12,11 @@ import (
 // Enrolled is the stand-in that a region gives with its enrolment. It does not know the pool's
 // settings, so it has all that any of them could need.
 type Enrolled struct {
-	Frozen  model.Frozen
-	Units   []FixedUnit       // one for each generator
-	Changes []BranchChange    // since the region's last file
-	Out     []grid.Branch     // the lines that are out of service, which an input may yet close
-	Redrawn []InterfaceChange // since the last file too. It is left out if empty.
+	// Frozen has the ratings and the limits as filed, which take no account of angle limits. It lists no open line.
+	Frozen model.Frozen
+	Units  []FixedUnit   // one for each generator
+	Out    []grid.Branch // the lines that are out of service, which an input may yet close
+	Notes  []BranchNote  // ascending
 }
 
 // A FixedUnit is a generator's part of its bus's injection, and its weight in picking up a lost unit.
@@ -29,7 +29,6 @@ func (e *Enrolled) Code(c *wire.Coder) {
 		c.Float(&u.MW)
 		c.Float(&u.CapacityMW)
 	})
-	wire.List(c, &e.Changes, model.MaxEntries)
 	wire.Each(c, &e.Out, model.MaxEntries, func(c *wire.Coder, l *grid.Branch) {
 		for _, id := range []*int{&l.ID, &l.From, &l.To} {
 			wire.Uint(c, id)
@@ -38,12 +37,7 @@ func (e *Enrolled) Code(c *wire.Coder) {
 			c.Float(figure)
 		}
 	})
-	if len(e.Redrawn) > 0 || c.Unread() > 0 {
-		wire.List(c, &e.Redrawn, 2*grid.MaxInterfaces)
-		if len(e.Redrawn) == 0 {
-			c.Fail("an empty list of changed interfaces is not left out")
-		}
-	}
+	wire.List(c, &e.Notes, model.MaxEntries)
 }
 
 // Enrol fixes a valid region as it runs while nobody dispatches it. It serves its own load as far as it can, with
@@ -53,16 +47,15 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 	for _, f := range data.Interfaces {
 		market.Interfaces = append(market.Interfaces, f.Interface)
 	}
-	e := new(Enrolled)
+	e := &Enrolled{Notes: notesOn(data)}
 	for i := range data.Gens {
 		e.Units = append(e.Units, FixedUnit{CapacityMW: capacityMW(&data.Gens[i])})
 	}
 	loopFlow, file := data.LoopFlow(), data
 	data = data.Under(market, nil)
-	for i, f := range data.Interfaces {
-		if filed, _ := interfaceIn(file, f.ID); f.IsAngleLimit() { // Under has lifted those of open branches
-			data.Interfaces[i].MinMW, data.Interfaces[i].MaxMW = filed.MinMW, filed.MaxMW
-		}
+	data.Interfaces = file.Interfaces // Under has lifted the angle limits of open branches
+	for _, b := range file.Places(grid.BranchKind) {
+		data.Branch(b.ID).LimitMW = file.Branch(b.ID).LimitMW
 	}
 	n, err := NewWithin(data, OrdinaryWork(len(data.Lines)))
 	if err != nil {
@@ -70,7 +63,7 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 	}
 	x := &Fixed{
 		Equipment: grid.Region{ID: data.ID, Lines: n.InService, Ties: data.Ties, Interfaces: data.Interfaces},
-		Buses:     map[int]FixedBus{}, Open: n.open, Supplies: map[int]model.Supply{}, Trade: data.Trade(),
+		Buses:     map[int]FixedBus{}, Supplies: map[int]model.Supply{}, Trade: data.Trade(),
 	}
 	e.Out = slices.DeleteFunc(slices.Clone(data.Lines), func(l grid.Branch) bool { return l.InService })
 	idle, atTies := Idle(data, n), supplies(data, n)

@@ -25,10 +25,10 @@ type Fixed struct {
 	Supplies  map[int]model.Supply // by tie
 	HVDC      model.LinksMW
 	Awards    model.Awards
-	Changes   []BranchChange    // of an enrolled one
-	Out       []grid.Branch     // likewise
-	Redrawn   []InterfaceChange // likewise
-	GivesWay  bool              // as in a stand-in
+	// These are as in a stand-in.
+	AwardsPerH []float64
+	Given      grid.Given
+	GivesWay   bool
 }
 
 // A FixedBus is what a stand-in says of one bus.
@@ -61,7 +61,7 @@ func Thaw(f *model.Frozen) (*Fixed, error) {
 			Links: slices.Clone(f.Ratings.HVDC), Obligations: f.Ratings.Obligations,
 		},
 		Buses: study.network.fixedBuses(f), Open: f.Wiring.Open, Supplies: map[int]model.Supply{},
-		HVDC: f.HVDC, Awards: f.Awards, GivesWay: f.GivesWay,
+		HVDC: f.HVDC, Awards: f.Awards, AwardsPerH: f.AwardsPerH, Given: f.AllGiven(), GivesWay: f.GivesWay,
 	}
 	x.Trade, x.Stated = f.Trade, f.Ratings.Outside
 	for i, line := range f.Wiring.Lines {
@@ -114,7 +114,7 @@ func (x *Fixed) Freeze(c grid.Contingencies) (*model.Frozen, error) {
 	n.StateGain()
 	f := &model.Frozen{
 		Equivalent: *n.Equivalent, Angles: make([]float64, len(n.Equivalent.Buses)),
-		Ratings: Ratings(data, n), HVDC: x.HVDC, Awards: x.Awards, GivesWay: x.GivesWay,
+		Ratings: Ratings(data, n), HVDC: x.HVDC, Awards: x.Awards, AwardsPerH: x.AwardsPerH, GivesWay: x.GivesWay,
 		Wiring: &model.Wiring{
 			Buses: n.Buses, Open: x.Open, Terminals: n.terminals, Screened: c.On(), Listed: ListedOf(c, data.Lines),
 		},
@@ -124,6 +124,7 @@ func (x *Fixed) Freeze(c grid.Contingencies) (*model.Frozen, error) {
 		f.LineRatings = append(f.LineRatings, model.RatingOf(&line))
 	}
 	f.Ratings.Supplies, f.Ratings.Outside, f.Trade = x.supplies(), x.Stated, x.Trade
+	f.SetGiven(x.Given)
 	x.freezeBuses(f, n, c)
 	return f, nil
 }
