@@ -154,6 +154,7 @@ def encode_member(m):
                      listed(m["gateways"]["loads"], lambda g: uint(g["bus"]) + struct.pack(">d", g["mw"])) + listed(m["gateways"].get("lines", []), tie)
                      if "gateways" in m else b"",
                      listed(m["pledge"].get("ties", [])) if "pledge" in m else b"", raw(m.get("register", "")),
+                     listed(m.get("outside_links", []), lambda x: uint(x["link"]) + struct.pack(">d", x["mw"])) if "register" in m else b"",
                      bytes([land.get("phase_shifters", False) + 2 * bool(outside)]),
                      sized(outside.encode()) if outside else b"",
                      *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
@@ -162,7 +163,7 @@ def encode_member(m):
 
 
 def equipment(members: Json, region: int) -> list[Any]:
-    return [members.get(f"agent-{region}", {}).get(k) for k in ("territory", "outside_model", "gateways", "register")]
+    return [members.get(f"agent-{region}", {}).get(k) for k in ("territory", "outside_model", "gateways", "register", "outside_links")]
 
 
 class Roster:

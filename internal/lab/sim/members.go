@@ -60,7 +60,8 @@ func (w *world) standIns(replicas, enrolled []*pool.Member) (list []pool.Enrolle
 		if data := w.enrolled[m.Signature]; data != nil && !w.TiesOpen {
 			keys := w.byParty[m.Party].keys
 			e, key, err := pool.EnrolStandIn(m, data, keys[len(keys)-1])
-			list = append(list, must(e, err).WrappedFor(slices.Concat(replicas, enrolled), key))
+			w.enrolled[must(e, err).Signature] = data
+			list = append(list, e.WrappedFor(slices.Concat(replicas, enrolled), key))
 		}
 	}
 	slices.SortFunc(list, func(a, b pool.EnrolledStandIn) int { return a.Region - b.Region })

@@ -15,7 +15,6 @@ func TestAnAbsentRegionIsHeldOnAChangeThatItsNewestFileDoesNotName(t *testing.T)
 	t.Parallel()
 	edit := func(interval uint64, c *grid.Case, _ map[int]int) {
 		addBranch(c, 4, 6)
-		c.Branches[19].InService = interval != 2
 		if interval >= 4 {
 			c.Branches[4].InService, c.Branches[16].LimitMW = false, 30
 			addBranch(c, 5, 6)
@@ -30,7 +29,8 @@ func TestAnAbsentRegionIsHeldOnAChangeThatItsNewestFileDoesNotName(t *testing.T)
 		}
 		return func() {}
 	}}
-	play(t, chorded(chordedMarkets()["N-1"], edit, in(3, 2, Cut(Both)), in(4, 1, rebuildsTwice)), covered(2, 2, 2, 2))
+	s := chorded(chordedMarkets()["N-1"], edit, in(3, 2, Cut(Both)), in(4, 1, rebuildsTwice))
+	play(t, fed(s, grid.Inputs{Outages: []grid.Outage{{Branch: 20}}}), covered(2, 2, 2, 2))
 }
 
 func TestContingenciesWatchALineThatAnAbsentRegionClosedByAnInput(t *testing.T) {

@@ -120,6 +120,8 @@ func TestAnAbsentRegionIsHeldOnTheEquipmentThatItEnrols(t *testing.T) {
 		"a retired unit":  {0, func(c *grid.Case, _ map[int]int) { c.Gens = slices.Delete(c.Gens, 3, 4) }},
 		"another's bus":   {0, func(_ *grid.Case, regionOf map[int]int) { regionOf[7] = 2 }},
 		"a bus in a line": {1, cutInABus},
+		"a moved unit":    {1, func(c *grid.Case, _ map[int]int) { c.Gens[2].Bus = 6 }},
+		"a split bus":     {1, splitABus},
 	} {
 		t.Run(name, func(t *testing.T) {
 			edit := func(interval uint64, whole *grid.Case, regionOf map[int]int) {
@@ -152,7 +154,7 @@ func TestAnAbsentRegionIsHeldOnWhatItsNewFileChangesOfOldBranches(t *testing.T) 
 			edit := func(interval uint64, c *grid.Case, _ map[int]int) {
 				addBranch(c, 4, 5)
 				addBranch(c, 4, 6)
-				c.Branches[19].InService, c.Branches[20].InService = false, interval != 2
+				c.Branches[19].InService = false
 				c.Branches[5].LimitMW = 10
 				if interval >= 4 {
 					change(c)
@@ -162,9 +164,17 @@ func TestAnAbsentRegionIsHeldOnWhatItsNewFileChangesOfOldBranches(t *testing.T) 
 				w.amend(&pool.Amendment{Reason: name, Enrol: []*pool.Member{w.enrolment(w.agents[1], 4)}})
 				return func() {}
 			}}
-			play(t, chorded(chordedMarkets()["N-1"], edit, in(3, 2, Cut(Both)), in(4, 1, rebuilds)), covered(2, 2, 2, 2))
+			s := chorded(chordedMarkets()["N-1"], edit, in(3, 2, Cut(Both)), in(4, 1, rebuilds))
+			play(t, fed(s, grid.Inputs{Outages: []grid.Outage{{Branch: 21}}}), covered(2, 2, 2, 2))
 		})
 	}
+}
+
+// splitABus moves one of bus 4's two units, and its line to bus 5, to a new bus.
+func splitABus(c *grid.Case, regionOf map[int]int) {
+	c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16}}), 2
+	c.Gens[2].Bus, c.Branches[3].From = 16, 16
+	addBranch(c, 4, 16)
 }
 
 func cutInABus(c *grid.Case, regionOf map[int]int) {

@@ -22,7 +22,7 @@ func checkLimitsAreKept(r *pool.Roster, standIns []*folder.StandIn) error {
 		if err != nil {
 			return err
 		}
-		for _, f := range r.Unkept(&x.Equipment) {
+		for _, f := range r.Unkept(x.File) {
 			unmapped, regions = withPart(unmapped, f), append(regions, s.Region)
 		}
 	}
@@ -46,7 +46,7 @@ func checkRedrawn(now, next *pool.Roster, standIns []*folder.StandIn) error {
 		if err != nil {
 			return err
 		}
-		amended, _ = register.Redraw(amended, &x.Equipment)
+		amended, _ = register.Redraw(amended, x.File)
 	}
 	var lacking []grid.Interface
 	for _, f := range next.Settings.Market.Interfaces {

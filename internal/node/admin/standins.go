@@ -1,11 +1,17 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
+
+// errNotSignedSince is for a region whose stand-in does not say which of its figures are inputs: see model.Frozen.Unmarked.
+var errNotSignedSince = errors.New("the region has signed no dispatch since the switch to format 5, so while it is absent " +
+	"it would be held on its old statuses and ratings, whatever a new file says: " +
+	"start its agent, and enrol the file once an interval has covered the region")
 
 // checkHasStandIns sees that a roster admits no region, and no change of one, without a stand-in. now is nil for a new pool.
 func checkHasStandIns(now, next *pool.Roster) error {

@@ -306,7 +306,9 @@ func TestARegionIsHeldOnTheNetworkThatItsAgentWouldBid(t *testing.T) {
 		a := signThenLeave(t, file, in, secure)
 		for left := random.IntN(4); left >= 0; left-- {
 			file = edited(file, randomChange(random))
-			if a.enrol(file); left > 0 && random.IntN(2) == 0 {
+			file.Register.Edition += "i"
+			a.enrol(file)
+			if left > 0 && random.IntN(2) == 0 {
 				continue
 			}
 			held, bid := a.refit(t), bidOf(t, file, in)

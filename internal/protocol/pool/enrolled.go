@@ -82,7 +82,10 @@ func (e *EnrolledStandIn) digest(m *Member) Hash {
 
 // equipment is the digest that an enrolment would have with nothing but what Describe fills in.
 func (m *Member) equipment() Hash {
-	return (&Member{Party: m.Party, Territory: m.Territory, OutsideModel: m.OutsideModel, Register: m.Register, Gateways: m.Gateways}).digest()
+	return (&Member{
+		Party: m.Party, Territory: m.Territory, OutsideModel: m.OutsideModel, Gateways: m.Gateways,
+		Register: m.Register, OutsideLinks: m.OutsideLinks,
+	}).digest()
 }
 
 // SameEquipment reports whether a stand-in that was enrolled with one enrolment serves for another.

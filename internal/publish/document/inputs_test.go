@@ -53,9 +53,13 @@ func TestAnExportIsOnlyWhatItsRegionCommittedToAndSignedFor(t *testing.T) {
 	}
 }
 
-func TestOnlyARegionThatIsHeldAfterAChangeOfProductsMayCostMoreThanItsAwards(t *testing.T) {
-	for _, amended := range []bool{false, true} {
-		p := pooltest.New(4, 3)
+func TestOnlyARegionThatIsHeldInAnUpgradedPoolAfterAChangeOfProductsMayCostMoreThanItsAwards(t *testing.T) {
+	for i := range 4 {
+		p, amended, upgraded := pooltest.New(4, 3), i&1 != 0, i&2 != 0
+		if upgraded {
+			p = p.InFormat(4)
+			p.Upgrade()
+		}
 		unaware := p.Pool
 		p.AddReserves()
 		if amended {
@@ -67,7 +71,7 @@ func TestOnlyARegionThatIsHeldAfterAChangeOfProductsMayCostMoreThanItsAwards(t *
 		held, want := p.Save(1), "but signed for"
 		pooltest.Expect(t, "in the bid's own interval", checkExport(p.Pool, covered, export), want)
 		pooltest.Expect(t, "under an unknown roster", checkExport(unaware, held, export), want)
-		if amended {
+		if amended && upgraded {
 			want = ""
 		}
 		pooltest.Expect(t, "held", checkExport(p.Pool, held, export), want)

@@ -30,7 +30,8 @@ func TestAProductThatStillHasItsAwardsExcusesNoCost(t *testing.T) {
 }
 
 func TestAwardsMayBeLostThoughTheirProductsHaveComeBack(t *testing.T) {
-	p := pooltest.NewOn(pooltest.Regions(4, 2), pooltest.Market)
+	p := pooltest.NewOn(pooltest.Regions(4, 2), pooltest.Market).InFormat(4)
+	p.Upgrade()
 	p.AddReserves()
 	with := p.Pool.Current().Settings.Market
 	if hadOtherProducts(p.Pool, p.Pool.Current()) {

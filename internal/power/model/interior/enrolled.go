@@ -44,17 +44,13 @@ func (e *Enrolled) Code(c *wire.Coder) {
 // every unit at the same share of its capacity. It schedules nothing on a link in the pool.
 func Enrol(data *grid.Region) (*Enrolled, error) {
 	market := grid.Market{Contingencies: grid.Contingencies{All: true}}
-	for _, f := range data.Interfaces {
-		market.Interfaces = append(market.Interfaces, f.Interface)
-	}
 	e := &Enrolled{Notes: notesOn(data)}
 	for i := range data.Gens {
 		e.Units = append(e.Units, FixedUnit{CapacityMW: capacityMW(&data.Gens[i])})
 	}
 	loopFlow, file := data.LoopFlow(), data
 	data = data.Under(market, nil)
-	data.Interfaces = file.Interfaces // Under has lifted the angle limits of open branches
-	for _, b := range file.Places(grid.BranchKind) {
+	for _, b := range file.Places(grid.BranchKind) { // Under has put the angle limits in these
 		data.Branch(b.ID).LimitMW = file.Branch(b.ID).LimitMW
 	}
 	n, err := NewWithin(data, OrdinaryWork(len(data.Lines)))
@@ -62,7 +58,7 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 		return nil, err
 	}
 	x := &Fixed{
-		Equipment: grid.Region{ID: data.ID, Lines: n.InService, Ties: data.Ties, Interfaces: data.Interfaces},
+		Equipment: grid.Region{ID: data.ID, Lines: n.InService, Ties: data.Ties},
 		Buses:     map[int]FixedBus{}, Supplies: map[int]model.Supply{}, Trade: data.Trade(),
 	}
 	e.Out = slices.DeleteFunc(slices.Clone(data.Lines), func(l grid.Branch) bool { return l.InService })
@@ -78,6 +74,7 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 		return nil, err
 	}
 	e.Frozen = *f
+	e.Frozen.Ratings.Interfaces = file.Interfaces
 	return e, nil
 }
 

@@ -45,10 +45,7 @@ func (e *Enrolled) File(x *Fixed) (*grid.Region, error) {
 	for _, id := range e.Frozen.Wiring.Buses {
 		file.Buses = append(file.Buses, grid.Bus{ID: id})
 	}
-	for _, f := range own.Interfaces {
-		f.Branches = nil // those are for the pool's map to say
-		file.Interfaces = append(file.Interfaces, f)
-	}
+	file.Interfaces = own.Interfaces
 	if !model.Ascending(e.Notes, func(n BranchNote) int { return n.Branch }) {
 		return nil, errors.New("an enrolled stand-in's notes must be in ascending order")
 	}
