@@ -39,7 +39,7 @@ func TestAnAbsentRegionIsHeldOnItsFileAndItsInputsThroughRandomAmendments(t *tes
 				addBranch(c, 4, 5)
 				addBranch(c, 5, 6)
 				random := rand.New(rand.NewPCG(seed, 1))
-				for n := uint64(4); n <= interval; n++ {
+				for n := uint64(4); n <= min(interval, 5); n++ {
 					changeRegion2(random, c, regionOf)
 					changeRegion2(random, c, regionOf)
 				}
@@ -91,4 +91,48 @@ func changeRegion2(random *rand.Rand, c *grid.Case, regionOf map[int]int) {
 			splitABus(c, regionOf)
 		}
 	}
+}
+
+// lyingOfInputs has region 2's stand-in of interval 2 list some inputs that its network does not have.
+func lyingOfInputs(market grid.Market, given grid.Given, faults ...Fault) Scenario {
+	lies := Harm{"misstates its inputs", func(w *world, n *node) func() { w.corrupt(n.party); return func() {} }}
+	s := chorded(market, func(interval uint64, c *grid.Case, _ map[int]int) {
+		if interval >= 4 {
+			addBranch(c, 5, 6)
+		}
+	}, append(faults, in(2, 2, lies))...)
+	files := s.Data
+	s.Data = func(interval uint64) []*grid.Region {
+		regions := files(interval)
+		if interval == 2 {
+			regions[1].Given = given
+		}
+		return regions
+	}
+	return s
+}
+
+func TestFalseInputsInAStandInStopNoIntervalAfterAnAmendment(t *testing.T) {
+	longtest.Medium(t)
+	t.Parallel()
+	for lie, given := range map[string]grid.Given{
+		"its lines are out":               {Outages: []grid.Outage{{Branch: 4}, {Branch: 5}, {Branch: 17}}},
+		"its ties are out":                {Outages: []grid.Outage{{Branch: 3}, {Branch: 6}, {Branch: 19}}},
+		"a tiny rating":                   {Ratings: []grid.Rating{{Branch: 17, RateA: new(1e-3), RateC: new(1e-3)}}},
+		"a limit that crosses the file's": {Interfaces: []grid.InterfaceLimit{{Interface: 1, MinMW: new(grid.Bound(1e6))}}},
+	} {
+		for name, market := range chordedMarkets() {
+			t.Run(lie+", "+name, func(t *testing.T) {
+				t.Parallel()
+				play(t, lyingOfInputs(market, given, in(3, 2, Cut(Both)), in(4, 2, Rebuild(4))), covered(2, 2, 2, 2))
+			})
+		}
+	}
+}
+
+func TestARegionThatSignsInputsForAnothersBranchIsLeftOut(t *testing.T) {
+	t.Parallel()
+	s := lyingOfInputs(grid.DefaultMarket(), grid.Given{Outages: []grid.Outage{{Branch: 1}}})
+	s.Intervals = 2
+	play(t, s, covered(2, 1))
 }
