@@ -49,7 +49,7 @@ A loss point or a reading is never a question. A file that was enrolled before t
 
 **How it was checked.** [A hook](inputs-by-permanent-numbers/dump-format-4.patch) in e9d505af wrote out the store, and what it bid, at every opening in its own tests of amendments and in 150 random runs.
 Each of those 6,029 stores must bid the same once converted, and sit out where format 4 did. The exception is a store that format 4 could only discard, for an input whose equipment never came.
-The first conversion failed 547 of them: those 486, doubts about products that the pool lacks, loads whose date went with their rows, and twins and interfaces that it did not ask about. 631 of the stores are kept as a test.
+The first conversion failed 551 of them: those 486, doubts about products that the pool lacks, loads whose date went with their rows, and twins and interfaces that it did not ask about. 631 of the stores are kept as a test.
 
 ## What it cost and gained
 
@@ -86,7 +86,7 @@ The older random test keeps the faults of the vault, with a model that is now th
 
 ## Limits
 
-- `inputs_from` is the interval that a file was meant for. If its amendment is postponed, an input that is given in between counts afterwards. For a gateway that is a load under the old model, until the feed's next.
+- `inputs_from` is the interval that a file was meant for. If its amendment is postponed, an input that is given in between counts afterwards. For a gateway that is a load under the old model, until the feed's next: [an open bug](../bugs/inputs/postponed-model-and-a-gateways-load.md).
 - A reserve product that is dropped and added again gets its old figures back. They used to lapse.
 - The conversion knows of a product that format 3 moved only from a vault of that time. A vault that is begun anew after the upgrade reads the files and `region.json` under today's numbers.
 - Format 1 did not note its equipment. If such a region is upgraded between a takeover's amendment and its first bid, nothing makes it wait for those inputs.

@@ -13,6 +13,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // An amended agent is in a pool that a test amends. Another region of that has had bus 50 and generator 5.
@@ -300,21 +301,34 @@ func TestABidFromBeforeATakeoverIsNotMadeAgainWithTheNewEquipment(t *testing.T) 
 	a.ExpectLoads(1, false)
 }
 
-func TestAGatewaysLoadDoesNotOutliveItsModel(t *testing.T) {
-	under := func(model string, loadMW float64, from uint64) *grid.Region {
-		r := TwoBuses()
-		r.Buses[1].LoadMW, r.Register.Buses = loadMW, grid.Entries{{ID: 2, InputsFrom: from}}
-		r.Outside = []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 2, Share: 1}}, Model: model}}
-		return r
+// underModel has bus 2 as a gateway, whose inputs count from an interval.
+func underModel(model string, loadMW float64, from uint64) *grid.Region {
+	r := TwoBuses()
+	r.Buses[1].LoadMW, r.Register.Buses = loadMW, grid.Entries{{ID: 2, InputsFrom: from}}
+	r.Outside = []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 2, Share: 1}}, Model: model}}
+	return r
+}
+
+func TestAGatewaysLoadKeepsToItsModelThoughThatIsPostponed(t *testing.T) {
+	if openbug.Expect(t, `has the loads \[10 75\], want \[10 50\]`) {
+		return
 	}
+	a := newAmended(t, underModel("old", 80, 0))
+	a.enrol(5, underModel("new", 50, 3))
+	a.Expect(a.Put(4, 0, Load(2, 75)), nil)
+	a.runTo(5)
+	a.ExpectLoads(5, false, 10, 50)
+}
+
+func TestAGatewaysLoadDoesNotOutliveItsModel(t *testing.T) {
 	for _, filed := range []bool{false, true} {
-		a := newAmended(t, under("old", 80, 0))
+		a := newAmended(t, underModel("old", 80, 0))
 		if filed {
 			a.Expect(a.WriteLoads("1,1,11\n1,2,75\n"), nil)
 		} else {
 			a.Expect(a.Put(1, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 11}, {Bus: 2, MW: 75}}}), nil)
 		}
-		a.enrol(3, under("new", 50, 3))
+		a.enrol(3, underModel("new", 50, 3))
 		a.expectWarning("from interval 3, the load of interval 1 for bus 2 is from before a change of owner or meaning")
 		a.runTo(3)
 		a.Restart()
