@@ -1,4 +1,6 @@
-# A held region's cost keeps the awards that an amendment dropped (open in part)
+# A held region's cost keeps the awards that an amendment dropped
+
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
 
 **How it showed.** A region with an award of 50 MW at $10 went down, and the pool replaced that product. Its `cost` kept the $500/h. A rerun then refused its honest export, as one that it had not signed for.
 

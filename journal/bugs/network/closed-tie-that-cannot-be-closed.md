@@ -1,4 +1,6 @@
-# A file that gives a closed tie an open one's reactance has intervals refused (open)
+# A file that gives a closed tie an open one's reactance has intervals refused
+
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
 
 **How it shows.** A tie is open in the files, and one of its regions has closed its own end by an input. New files, in which it is still open, give it a reactance of 1e12. `rotate`, `propose` and `consent` all pass.
 Once they are in force, intervals are refused: "region 1 is absent, and cannot be held: region 1: branch 5: its reactance is too large to carry power". It also shows if the agent is up at the change. A restart of the agent does not help.

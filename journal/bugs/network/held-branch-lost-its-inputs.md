@@ -1,5 +1,7 @@
 # A held region lost its inputs for a branch that an amendment changed
 
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
+
 **How it showed.** A region had signed an outage or a derating, and was down when its new file came into force. It was then held on the file's figures, and no dispatch listed an overload.
 
 | the new file | result |

@@ -1,4 +1,6 @@
-# A held region kept a link from the outside that had been retired (open in part)
+# A held region kept a link from the outside that had been retired
+
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
 
 **How it showed.** A link brought 100 MW from an outside network to a region with no gateway, which was down when an amendment retired it. The pool then made 570 MW for 670 MW of load. A new link was missed likewise.
 

@@ -1,4 +1,6 @@
-# A held region's input cannot be told from a former file's figure (open)
+# A held region's input cannot be told from a former file's figure
+
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
 
 **How it shows.** A region is down when its new file comes into force. Each case lasts until it is back, and no dispatch lists any.
 

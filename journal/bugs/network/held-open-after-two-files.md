@@ -1,4 +1,6 @@
-# After two files, a held branch with other ends is open though it should be closed (open)
+# After two files, a held branch with other ends is open though it should be closed
+
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
 
 **How it shows.** Two files of a region come into force in one interval, while it is down. The first changes a named branch, and the second only adds a bus. The branch is held open, and no dispatch says so.
 

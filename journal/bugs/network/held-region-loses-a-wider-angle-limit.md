@@ -1,4 +1,6 @@
-# A held region loses an input that widens its angle limits (open)
+# A held region loses an input that widens its angle limits
+
+*Ended in format 5: see [the held region](../../decisions/held-as-bid.md). The rest is as it stood before that.*
 
 **How it shows.** An input widens the interface of a line's uneven angle limits to 500 MW. The region is down when a new file comes into force, which only adds a bus.
 It is held on the file's 35 MW. The pool costs $10,358/h, and $6,576/h once the region is back with no new input. No limit is exceeded.
