@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/plaintext"
@@ -129,8 +128,10 @@ func (v *Interview) append(digest string, open []register.Question) error {
 	if listed[modelSubject] == "" {
 		text = fmt.Sprintf("%s = %s\n%s", modelSubject, digest, text)
 	}
-	for _, q := range slices.DeleteFunc(slices.Clone(open), func(q register.Question) bool { _, has := listed[q.Subject]; return has }) {
-		text += fmt.Sprintf("\n%s%s =\n", describeQuestion(q, "# "), q.Subject)
+	for _, q := range open {
+		if _, isListed := listed[q.Subject]; !isListed {
+			text += fmt.Sprintf("\n%s%s =\n", describeQuestion(q, "# "), q.Subject)
+		}
 	}
 	return os.WriteFile(v.File, []byte(text), 0o600)
 }

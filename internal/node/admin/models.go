@@ -150,7 +150,8 @@ func (m *models) isOwn(file *grid.Region) bool {
 func (m *models) checkFresh(file *grid.Region, path string) error {
 	const again = "run 'tieline pool recut' on the case again"
 	if slices.ContainsFunc(m.all, func(r *grid.Region) bool { return r.Register.Serial >= file.Register.Serial }) {
-		return fmt.Errorf("another file has been enrolled since %s was made, and may use its new numbers for other equipment: %s", path, again)
+		return fmt.Errorf("another file has been enrolled since %s was made, and may use its new numbers for other equipment: %s",
+			path, again)
 	}
 	if file.Register.Follows != m.filedDigest {
 		return fmt.Errorf("%s has changed since %s was compared with it: %s", m.party.Path(folder.RegionFile), path, again)

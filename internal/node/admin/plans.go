@@ -102,7 +102,8 @@ func (p *plans) noteInputs(interval uint64, in grid.Inputs) {
 		if interval < p.next {
 			lists[list] = nil
 		}
-		lists[list] = append(lists[list], plan{interval, strings.Join(slices.DeleteFunc(figures, func(s string) bool { return s == "" }), ", ")})
+		figures = slices.DeleteFunc(figures, func(s string) bool { return s == "" })
+		lists[list] = append(lists[list], plan{interval, strings.Join(figures, ", ")})
 	}
 	for _, l := range in.Loads {
 		note(grid.BusKind, l.Bus, "load", figure("%g MW", &l.MW))
@@ -142,7 +143,8 @@ func (p *plans) noteInputs(interval uint64, in grid.Inputs) {
 		note(grid.BranchKind, f.Branch, "loss point", figure("%g MW", &f.MW))
 	}
 	for _, l := range in.Links {
-		note(grid.LinkKind, l.Link, "settings", status(l.InService), figure("min_mw %g", l.MinMW), figure("max_mw %g", l.MaxMW), figure("ramp %g", l.Ramp))
+		note(grid.LinkKind, l.Link, "settings", status(l.InService),
+			figure("min_mw %g", l.MinMW), figure("max_mw %g", l.MaxMW), figure("ramp %g", l.Ramp))
 	}
 }
 

@@ -48,7 +48,7 @@ func (c *Recut) Facts() RecutFacts {
 
 // neighbours lists the members whose enrolments do not fit the new file's.
 func (c *Recut) neighbours() (regions []int) {
-	own := pool.TerritoryOf(c.Region)
+	own, remodelled := pool.TerritoryOf(c.Region), c.Region.OutsideModel() != c.newest.OutsideModel()
 	shared := func(t *pool.Territory, with int) (all []string) {
 		for _, tie := range t.Ties {
 			if tie.Neighbour == with {
@@ -64,7 +64,7 @@ func (c *Recut) neighbours() (regions []int) {
 		return all
 	}
 	for _, m := range c.others {
-		otherOutside := m.OutsideModel != "" && c.Region.OutsideModel() != c.newest.OutsideModel() && m.OutsideModel != c.Region.OutsideModel()
+		otherOutside := remodelled && m.OutsideModel != "" && m.OutsideModel != c.Region.OutsideModel()
 		if otherOutside || !slices.Equal(shared(&own, m.Party.ID), shared(&m.Territory, c.Region.ID)) {
 			regions = append(regions, m.Party.ID)
 		}

@@ -140,7 +140,8 @@ func (r *Report) trials(t *Trials) {
 			r.Say("  %s  has no dispatch: %s", title, trial.Problem)
 			continue
 		}
-		r.Say("  %s  %.1f MW of load, $%.2f/h, prices of $%.2f to $%.2f/MWh", title, trial.LoadMW, trial.CostPerH, trial.LowPrice, trial.HighPrice)
+		r.Say("  %s  %.1f MW of load, $%.2f/h, prices of $%.2f to $%.2f/MWh",
+			title, trial.LoadMW, trial.CostPerH, trial.LowPrice, trial.HighPrice)
 		for _, v := range trial.Violations[:min(len(trial.Violations), mostViolations)] {
 			r.Say("      %s", v)
 		}

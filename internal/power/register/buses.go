@@ -186,7 +186,8 @@ func (b *busMatching) placeTheRest() {
 		case isTheirs && (row.key == theirs.key || row.key == "" || theirs.key == ""):
 			row.id, row.settled = theirs.id, true
 		case isTheirs:
-			b.askWhich(b.table, row, "Its number is that of another region's bus, with another name.", append(named[row.key], theirs)...)
+			const why = "Its number is that of another region's bus, with another name."
+			b.askWhich(b.table, row, why, append(named[row.key], theirs)...)
 		case row.far && members[row.owner]:
 			why := fmt.Sprintf("A tie or a link ends at it, and region %d has enrolled no such bus.", row.owner)
 			b.askWhich(b.table, row, why, append(named[row.key], vanished...)...)

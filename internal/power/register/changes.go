@@ -27,7 +27,8 @@ const (
 )
 
 // Hows lists them in that order.
-var Hows = []How{IsRetired, IsSplit, IsMoved, IsNew, IsTransferred, IsBack, IsReset, IsChanged, IsRenamed, IsTurnedBack, IsRenumbered}
+var Hows = []How{IsRetired, IsSplit, IsMoved, IsNew, IsTransferred, IsBack, IsReset,
+	IsChanged, IsRenamed, IsTurnedBack, IsRenumbered}
 
 // A Change is one thing that the next file does. One piece may have several.
 type Change struct {
@@ -62,7 +63,7 @@ func (m *matching) listChanges(t *table) {
 		case m.old.Has(k, row.id):
 			m.listDifferences(k, p, at)
 		case m.comesFrom(row) != 0:
-			m.note(IsTransferred, k, row.id, "%s", strings.TrimSpace(fmt.Sprint(describePlace(at), " of region ", m.comesFrom(row))))
+			m.note(IsTransferred, k, row.id, "region %d has had it", m.comesFrom(row))
 		case m.IsAway(k, row.id):
 			m.note(IsBack, k, row.id, "without its inputs from before interval %d", m.From)
 		default:
@@ -188,12 +189,14 @@ func (m *matching) findParents() {
 
 // tookFrom reports whether a new bus has equipment or load that an old one has lost.
 func (m *matching) tookFrom(bus, from int) bool {
-	if from == 0 {
+	if !m.Region.Has(grid.BusKind, from) {
 		return false
 	}
 	moved := func(row *piece) bool {
 		return row.match != nil && row.hasEnd(bus) && row.match.hasEnd(from) && !row.hasEnd(from)
 	}
-	tookLoad := m.Region.Bus(bus).LoadMW > 0 && m.Region.Bus(from).LoadMW < m.old.Bus(from).LoadMW
-	return tookLoad || slices.ContainsFunc(m.tables[grid.GenKind].rows, moved) || slices.ContainsFunc(m.tables[grid.BranchKind].rows, moved)
+	if m.Region.Bus(bus).LoadMW > 0 && m.Region.Bus(from).LoadMW < m.old.Bus(from).LoadMW {
+		return true
+	}
+	return slices.ContainsFunc(m.tables[grid.GenKind].rows, moved) || slices.ContainsFunc(m.tables[grid.BranchKind].rows, moved)
 }

@@ -222,7 +222,7 @@ func (m *matching) askOfMoves(t *table) {
 			m.askWhich(t, row, "Something like it, or near it, has gone.", append(candidates, back...)...)
 		case len(back) == 0:
 		case m.isShared(row): // the other end may not remember it
-			m.askWhich(t, row, "It is like something that was retired. The region at its other end must give the same answer.", back...)
+			m.askWhich(t, row, "It is like something that was retired. Both its ends must give the same answer.", back...)
 		case back[0].place() != row.place() || len(back) > 1 && row.key != "":
 			m.askWhich(t, row, "It has the name of something that was retired.", back...)
 		default:

@@ -86,7 +86,7 @@ func (m *matching) adopt(t *table) {
 		case len(byPlace) > 0 || former != 0 && t.kind == grid.BranchKind && !row.keyed:
 			m.askWhich(t, row, "Another region may have had it. If so, give its number there.", append(byRow, byPlace...)...)
 		case len(only(named[row.key], isOpen)) > 0 && t.kind == grid.GenKind:
-			m.askWhich(t, row, "Another region has a unit of that name, which may have moved here.", only(named[row.key], isOpen)...)
+			m.askWhich(t, row, "Another region has a unit of that name.", only(named[row.key], isOpen)...)
 		case m.Numbered && t.foreign[row.inCase] != nil:
 			m.askWhich(t, row, "Another region has that number.", t.foreign[row.inCase])
 		}

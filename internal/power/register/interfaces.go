@@ -117,6 +117,6 @@ func (m *matching) askOfRedrawn(f grid.LimitedInterface) grid.LimitedInterface {
 
 func (m *matching) askOfDropped(was grid.LimitedInterface) string {
 	return m.ask(Question{Topic: Redrawing, Number: was.ID, Subject: fmt.Sprint("interface ", was.ID),
-		Text:    fmt.Sprintf("Are the region's limits on interface %d to go? The case no longer has it, but the pool's map does.", was.ID),
+		Text:    fmt.Sprintf("Are the region's limits on interface %d to go? Only the pool's map still has it.", was.ID),
 		Choices: []Choice{{Case, "drop them"}, {Pool, fmt.Sprintf("keep them, at %g to %g MW", was.MinMW, was.MaxMW)}}})
 }

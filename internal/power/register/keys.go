@@ -117,7 +117,7 @@ func (m *matching) settleKey(t *table, row *piece, form string, holder int) {
 			Text: fmt.Sprintf("What is “%s” to mean in inputs? It has meant %s, and the case gives it to %s.",
 				form, r.Label(k, holder), r.Label(k, row.id)),
 			Choices: []Choice{
-				{Passes, fmt.Sprintf("%s %d, once this file is in force; no row of the agent's files may then mean %[1]s %[3]d by it", k, row.id, holder)},
+				{Passes, fmt.Sprintf("%s %d, once this file is in force", k, row.id)},
 				{Stays, fmt.Sprintf("%s %d for good, so inputs must give %[1]s %[3]d by its number", k, holder, row.id)}}})
 	}
 	m.yield(k, row.id, form, answer != Passes)

@@ -230,8 +230,9 @@ func (m *matching) askOfRetired(t *table) {
 func (m *matching) askOfPlans(k grid.Kind, id int) {
 	if m.IsPlanned(k, id) {
 		m.ask(Question{Topic: Planning, Kind: k, Number: id, Subject: fmt.Sprintf("plans of %s %d", k, id),
-			Text: fmt.Sprintf("Are the plans for %s meant for it as it now is? It is back, or stands for another model of the outside. "+
-				"If they are not, take them back and run this again. It has %s.", m.Region.Label(k, id), strings.Join(m.Uses(k, id), "; ")),
+			Text: fmt.Sprintf("Are the plans for %s meant for it as it now is? It is back, or stands for another model "+
+				"of the outside. If they are not, take them back and run this again. It has %s.",
+				m.Region.Label(k, id), strings.Join(m.Uses(k, id), "; ")),
 			Choices: []Choice{{Meant, fmt.Sprint("those from interval ", m.From, " on are to count")}}})
 	}
 }
@@ -262,7 +263,7 @@ func (m *matching) askOfFeeds() {
 			m.ask(Question{Topic: Feeds, Subject: "loads use",
 				Text: fmt.Sprintf("How do your loads point to buses? The case's %s is bus %d in the register.",
 					describe(grid.BusKind, row.inCase, row), row.id),
-				Choices: []Choice{{string(grid.FeedsUseNumbers), "by the register's numbers or by names, and never by the case's numbers"}}})
+				Choices: []Choice{{string(grid.FeedsUseNumbers), "by the register's numbers, or by names"}}})
 			return
 		}
 	}
