@@ -1,5 +1,7 @@
 # Why CI runs in stages
 
+Today's design is in the last section, [one queue and one quiet stage](#one-queue-and-one-quiet-stage). The sections before it are how we got there.
+
 CI took 31 minutes, of which the last ten mostly wait for pools that run against the wall clock. So we tried running every step at once, with the busy ones at a low priority.
 Both runs shared their machine with other work, so they overstate the trouble.
 
@@ -92,3 +94,37 @@ Beside the other timed steps, the load on 32 cores was about 100. One run failed
 So `clock` now has the machine to itself. No test's limits changed, and the whole run takes some minutes longer.
 
 So does `drills`. With `promises` and `upgrade` in the same stage, an interval of `goc10000-400-150rounds` under ADMM was once refused, after 55 s.
+
+## One queue and one quiet stage
+
+**The problem.** At e9d505af CI took 44 to 58 minutes. Its work was about 35,000 s of processor time, which is 18 minutes of 32 cores. The rest was waiting:
+each step had a few large processes, and `sweep`, `clock`, `promises` and `drills` each had the machine to itself in turn. A failure was printed only at the end.
+
+**The design** is in [`scripts/queue`](../../scripts/queue). Each test program is compiled once, asked for its tests, and run in jobs of ten. A job fails unless each of its tests reports a result.
+Cheap checks come first, then what cannot be cut, the tests, the race detector, and last the sweep and the seeds. Those last jobs are all short, so they fill the end even on a machine with no record of times.
+The record only orders the jobs within a rank. Jobs with deadlines follow, side by side on cores of their own: see [withheld-processors](withheld-processors.md).
+
+The README's command has tests with deadlines, so it runs in the quiet stage. The queue first runs `go test` on each package that has none, so the command finds those in Go's cache.
+
+| option not taken | why |
+| --- | --- |
+| Keep each job's pass under a hash. | A merge changes the simulator, which has most of the work. And a test of an open bug starts another process. A rerun names its steps or packages instead. |
+| Pack the jobs by each test's recorded time. | Which tests share a process would then differ between machines, and so might the result. |
+| One thread for each job. | Five seeds of the campaigns took 18.6 s, against 21.4 s with two. But some code runs only on several processors. |
+| One job for each test. | Fixtures and remembered signatures would be made again for each. Not measured. |
+| Go's timeout, made longer. | It runs on while the process is stopped. The queue counts only the seconds in which it ran itself, less the withheld share. |
+
+**Go's cache** passed `docs` with `verify.py` broken, and `lab/drill` with a `main` that panics. Those tests now open the folders that their children read, through `childtest`, and both faults then fail a second run.
+`-count=1` would have mended CI, and left every developer's `go test` wrong. A test in `internal` looks for packages that start an interpreter or the compiler without it.
+
+**The ceilings** of the large drills come from one run of e9d505af on 11 busy cores. The two of 150 rounds were given a longer deadline for it.
+
+| drill | processor s | MB |
+| --- | --- | --- |
+| `goc10000-400` | 65 | 86 |
+| `-congested` | 78 | 98 |
+| `-wan` | 63 | 83 |
+| `-faults`, and under ADMM | 181, 275 | 235, 371 |
+| `-150rounds`, and under ADMM | 387, 346 | 490, 495 |
+
+A second run, a few commits later, gave 58 s and 98 MB for `-congested`, and 177 s and 257 MB for `-faults`. So time varies by a third, and bytes under faults by a tenth.
