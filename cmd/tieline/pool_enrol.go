@@ -100,7 +100,7 @@ func addDetails(f *pflag.FlagSet, d *admin.Details) {
 	f.StringVar(&d.URL, "url", "", "the `URL` at which clients reach this replica's API")
 	f.StringVar(&d.Listen, "listen", "", "the `host:port` at which a replica listens for links (default: --address's port)")
 	f.StringVar(&d.API, "api", "", "the `host:port` at which the API listens (default: loopback, on --url's port or 7121)")
-	// --no-pledge gains a region the freedom to add compensation later, and lets it join a pool of format 3. It is off
+	// --no-pledge gains a region the freedom to add compensation later. It is off
 	// because the members must then trust it not to tune a loop. See journal/decisions/compensation-bound.md.
 	f.BoolVar(&d.NoPledge, "no-pledge", false, "do not pledge to bound the region's series compensation")
 	f.Func("vault-from", "take the region's inputs back to this `entry`, as 'tieline vault' lists it, or to none (see docs/vault.md)",

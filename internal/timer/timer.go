@@ -69,16 +69,3 @@ func (c *Clock) Set(wall time.Time, longestStep time.Duration) {
 
 // Since is how long the owner has run since an earlier value of Running.
 func (c *Clock) Since(then time.Duration) time.Duration { return c.Running - then }
-
-// A Ration limits how often something is done in the long run, and lets a burst through after a quiet time. The zero Ration is full.
-type Ration time.Duration
-
-// Take reports whether there is one to spare and, if so, uses it. The ration gains one in each period, and holds at most burst.
-func (r *Ration) Take(now, period time.Duration, burst int) bool {
-	spentUntil := max(time.Duration(*r), now) + period
-	if spentUntil > now+time.Duration(burst)*period {
-		return false
-	}
-	*r = Ration(spentUntil)
-	return true
-}

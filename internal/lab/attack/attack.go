@@ -81,11 +81,6 @@ type Attack struct {
 	stopped bool
 }
 
-// Plays reports whether a kind of fault is one for New.
-func Plays(kind workload.Kind) bool {
-	return !slices.Contains([]workload.Kind{workload.Slow, workload.Cut, workload.Pause, workload.Kill, workload.Tamper}, kind)
-}
-
 // New returns the attacker that plays a fault.
 func New(f workload.Fault, loot Loot) (*Attack, error) {
 	a := &Attack{fault: f, loot: loot}

@@ -136,11 +136,6 @@ func codeShares(c *wire.Coder, shares *[]grid.Gateway) {
 	})
 }
 
-// TellsOfOutside reports whether a report has any of the figures that a ruling takes or gives.
-func (r *Report) TellsOfOutside() bool {
-	return !r.Ratings.Outside.IsZero() || !r.Ruling.IsZero() || r.Disclosure != nil && r.Disclosure.hasOutside()
-}
-
 // After returns a valid disclosure as it is to be dispatched after a ruling.
 func (d *Disclosure) After(r grid.Ruling) *Disclosure { return &Disclosure{*d.Ruled(r.Terms)} }
 
