@@ -70,4 +70,6 @@ and the test of rolling upgrades caught that.
 
 1. First have the last old program write samples: documents, proofs of every kind, and party folders (`scripts/check-upgrade --testdata`).
 2. Copy what reads its dispatches and proofs into [`internal/past`](../../internal/past/doc.go), and give the new encodings a first byte that no old one has. Only the files named `past.go` may tell them apart.
-3. Teach [`node/upgrade`](../../internal/node/upgrade/upgrade.go) to convert its folders, raise `pool.OldestLiveFormat`, and delete the old rules. The switch to format 3 must keep its closing.
+3. Teach [`node/upgrade`](../../internal/node/upgrade/upgrade.go) to convert its folders, raise `pool.OldestLiveFormat`, and delete the old rules. The switches to formats 3 and 5 must keep their closings.
+
+[format-5.md](format-5.md) tells how that went for formats 3 and 4.
