@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -21,7 +22,9 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/modeltest"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/register"
@@ -65,10 +68,17 @@ func (w *week) typing(typed string, args ...string) string {
 
 // carry has some members consent to a draft, with one command each, and makes the amendment.
 func (w *week) carry(draft string, members []*grid.Region, given ...string) {
-	for _, r := range members {
-		given = append(given, fmt.Sprint(draft, ".", r.ID))
-		w.typing("yes\n", "pool", "consent", w.agent(r.ID), draft, "--out", given[len(given)-1])
-	}
+	consents := make([]string, len(members))
+	w.check(parallel.Each(len(members), 8, func(i int) error {
+		consents[i] = fmt.Sprint(draft, ".", members[i].ID)
+		command := exec.Command(w.Binary, "pool", "consent", w.agent(members[i].ID), draft, "--out", consents[i])
+		command.Stdin = strings.NewReader("yes\n")
+		if out, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}))
+	given = append(given, consents...)
 	w.tieline(append([]string{"pool", "amend", w.Dir, draft}, given...)...)
 }
 
@@ -100,9 +110,9 @@ title
 201,'BACH',230,2,2
 301,'CABELL',230,2,3
 401,'DANTE',230,2,4
-` + buses + "0 /\n" + load + "0 /\n0 /\n" + unit + `201,'1',0,0,0,0,1,0,100,0,1,0,0,1,1,100,900,0
+`+buses+"0 /\n"+load+"0 /\n0 /\n"+unit+`201,'1',0,0,0,0,1,0,100,0,1,0,0,1,1,100,900,0
 0 /
-` + line + `124,201,'1',0,0.1,0,900,0,900,0,0,0,0,1
+`+line+`124,201,'1',0,0.1,0,900,0,900,0,0,0,0,1
 201,301,'1',0,0.1,0,900,0,900,0,0,0,0,1
 301,401,'1',0,0.1,0,900,0,900,0,0,0,0,1
 0 /
@@ -280,7 +290,11 @@ func (w *week) feed(files, before []*grid.Region, interval uint64) {
 			}
 		}
 		w.until("the agent knows of the amendment, and takes its inputs", func() bool {
-			return w.Operator(r.ID).PutInputs(w.t.Context(), interval, in) == nil
+			err := w.Operator(r.ID).PutInputs(w.t.Context(), interval, in)
+			if !errors.Is(err, inputs.ErrInvalid) {
+				w.check(err)
+			}
+			return err == nil
 		})
 	}
 }
@@ -357,10 +371,11 @@ func TestRealTimeFortyRegionsLoadAModelOnOneNightAndMissNoInterval(t *testing.T)
 	w.wantBid(truth, 1)
 	before, changes, began := truth.Files, len(truth.Change(400)), time.Now()
 	w.night(truth, 0, func() uint64 {
-		cut = w.Settings.IntervalAt(time.Now()) + 3
+		cut = w.Settings.IntervalAt(time.Now()) + 4
 		return cut
 	})
-	t.Logf("%d changes and %d questions took %.1f s", changes, truth.Asked, time.Since(began).Seconds())
+	t.Logf("%d changes and %d questions took %.1f s, and interval %d opens in %.1f s", changes, truth.Asked,
+		time.Since(began).Seconds(), cut, time.Until(w.Settings.Opening(cut)).Seconds())
 	w.feed(truth.Files, before, cut)
 	time.Sleep(time.Until(w.Settings.Opening(cut + 1)))
 	w.wantBid(truth, cut+1)

@@ -83,6 +83,7 @@ func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next := r.WithInterfaces(m.Interfaces)
 	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
 	next.Leakages = nil // they are in the buses' ShuntMW
+	next.Register = Register{}
 	next.reserveUnder(m)
 	next.addLeads()
 	next.idleEquivalentUnits()
