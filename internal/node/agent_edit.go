@@ -91,7 +91,8 @@ func (f *regionFiles) pending(p *pool.Pool) *pool.Member {
 func (n *agentNode) replaceRegionFile() error {
 	f, path := n.regions, n.party.Path(folder.RegionFile)
 	text, err := os.ReadFile(path)
-	if err != nil || bytes.Equal(text, f.filed.Text) && f.refusedFor == nil || bytes.Equal(text, f.present.Text) {
+	wasBid := bytes.Equal(text, f.filed.Text) && f.refusedFor == nil
+	if err != nil || wasBid || bytes.Equal(text, f.present.Text) {
 		return n.party.PutRegionInPlace(f.present)
 	}
 	region, err := folder.ReadRegion(path)

@@ -97,7 +97,8 @@ func (s *Store) earlierMeanings() (was meanings) {
 	var fitting struct{ File pool.Hash }
 	last := s.versionOf(&s.contents, s.notedFile())
 	// Format 4 may last have run on a file that was not enrolled. Format 3 may have run since, and left its own note.
-	if s.notes[numberingKey] == nil && s.noted(meaningsKey, &was) && s.noted(fittingKey, &fitting) && fitting.File == s.notedFile() {
+	fitted := s.noted(fittingKey, &fitting) && fitting.File == s.notedFile()
+	if fitted && s.notes[numberingKey] == nil && s.noted(meaningsKey, &was) {
 		for noun, numbers := range meaningsOf(cmp.Or(last, new(grid.Region))) {
 			for id, m := range numbers {
 				if noted := was[noun][id]; noted != nil {
@@ -140,21 +141,30 @@ func (s *Store) earlierMeanings() (was meanings) {
 
 // isKeptBy reports whether a number stands for the same thing, which may have been renamed or moved, but not both.
 func (m *meaning) isKeptBy(is *meaning, noun string) bool {
-	if is == nil || noun == "bus" && m.Kind != is.Kind {
+	switch {
+	case is == nil:
 		return false
+	case noun == "bus":
+		return m.Kind == is.Kind
 	}
-	return noun == "bus" || m.Name != "" && m.Name == is.Name || slices.Equal(m.At, is.At)
+	return m.Name != "" && m.Name == is.Name || slices.Equal(m.At, is.At)
 }
 
 func (m *meaning) isTurnedIn(is *meaning) bool {
-	return is != nil && m.From != 0 && is.From != m.From && slices.Contains(is.At, m.From)
+	if is == nil || m.From == 0 {
+		return false
+	}
+	return is.From != m.From && slices.Contains(is.At, m.From)
 }
 
 // likes lists the numbers of all that have a meaning's name or, for want of one, its place.
 func (all meanings) likes(noun string, m *meaning) (ids []int) {
-	byName := m.Name != "" && noun != "link" // format 4 called a link after its ends
+	isLike := func(other *meaning) bool { return noun != "bus" && slices.Equal(other.At, m.At) }
+	if m.Name != "" && noun != "link" { // format 4 called a link after its ends
+		isLike = func(other *meaning) bool { return other.Name == m.Name }
+	}
 	for id, other := range all[noun] {
-		if byName && other.Name == m.Name || !byName && noun != "bus" && slices.Equal(other.At, m.At) {
+		if isLike(other) {
 			ids = append(ids, id)
 		}
 	}
@@ -174,8 +184,8 @@ func (was meanings) changeOf(s lists.Subject, is meanings) *ruling {
 	}
 	before, after := was.likes(s.Noun, old), is.likes(s.Noun, old)
 	for _, id := range after {
-		movedUp := is[s.Noun][id].figures == old.figures && slices.Contains(before, id) && was[s.Noun][id].figures != old.figures
-		if movedUp || !slices.Contains(before, id) {
+		isNew := !slices.Contains(before, id)
+		if isNew || is[s.Noun][id].figures == old.figures && was[s.Noun][id].figures != old.figures {
 			r.or = append(r.or, lists.Topic{IDs: [2]int{id}})
 		}
 	}

@@ -61,7 +61,10 @@ func movedAmong[T any](was, is []T, same, revised func(was, is T) bool) (ids []i
 
 // isSameProduct goes by the name or, for want of one, by the minutes.
 func isSameProduct(a, b grid.Product) bool {
-	return a.Direction == b.Direction && a.Name == b.Name && (a.Name != "" || a.Minutes == b.Minutes)
+	if a.Direction != b.Direction || a.Name != b.Name {
+		return false
+	}
+	return a.Name != "" || a.Minutes == b.Minutes
 }
 
 // isRevisedProduct allows another name, or other minutes, but not both.

@@ -73,11 +73,15 @@ func unfed(held *schedule.Schedule, p period) (all []string) {
 // The rest of such a request counts.
 func (s *Store) Uncounted(interval uint64, changes grid.Inputs) (all []string) {
 	r := s.Outlook().At(interval).Region
-	for _, e := range lists.EntriesOf(interval, lists.Sift(changes, func(t lists.Topic) bool { return t.Subject().IsRetiredIn(r) })) {
+	for _, e := range lists.EntriesOf(interval, onlyRetired(r, changes)) {
 		all = append(all, fmt.Sprintf("in interval %d the region no longer has %v, so its entry in %s does not count",
 			interval, e.Subject(), lists.All[e.List].Name))
 	}
 	return all
+}
+
+func onlyRetired(r *grid.Region, changes grid.Inputs) grid.Inputs {
+	return lists.Sift(changes, func(t lists.Topic) bool { return t.Subject().IsRetiredIn(r) })
 }
 
 func withoutRetired(r *grid.Region, changes grid.Inputs) grid.Inputs {
@@ -86,7 +90,7 @@ func withoutRetired(r *grid.Region, changes grid.Inputs) grid.Inputs {
 
 // checkRetired checks the figures that a request gives for retired equipment, since an undoing would bid them.
 func checkRetired(r *grid.Region, changes grid.Inputs) error {
-	retired := lists.Sift(changes, func(t lists.Topic) bool { return t.Subject().IsRetiredIn(r) })
+	retired := onlyRetired(r, changes)
 	return cmp.Or(
 		validateEach(retired.Loads), validateEach(retired.Offers), validateEach(retired.Curves),
 		validateEach(retired.Ramps), validateEach(retired.Telemetry), validateEach(retired.Ratings),

@@ -56,7 +56,10 @@ func (t twoSided[T]) dropBefore(id int, first uint64) {
 // firstFed is the first interval with a load for a bus that the region has or has had. It is 0 if there is none.
 func (s *Schedule) firstFed(r *grid.Region, gateways map[int]bool) (first int) {
 	for bus, changes := range s.loads {
-		if len(changes) == 0 || first != 0 && changes[0].interval >= first || gateways[bus] {
+		if len(changes) == 0 || gateways[bus] {
+			continue
+		}
+		if first != 0 && changes[0].interval >= first {
 			continue
 		}
 		if r.Has(grid.BusKind, bus) || r.IsRetired(grid.BusKind, bus) {
