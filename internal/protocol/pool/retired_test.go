@@ -9,6 +9,8 @@ import (
 // A pool may be amended thousands of times, and anyone can have a party check what was signed under any old roster.
 func TestRetiredRostersKeepNoMemosOfTheirOwn(t *testing.T) {
 	const amendments, mostBytesEach = 100, 5000
+	// The runtime keeps its threads and spare goroutines on the heap too, and makes more for each processor.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	heap := func() int {
 		var m runtime.MemStats
 		runtime.GC()
