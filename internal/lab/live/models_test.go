@@ -380,10 +380,13 @@ func TestRealTimeFortyRegionsLoadAModelOnOneNightAndMissNoInterval(t *testing.T)
 	time.Sleep(time.Until(w.Settings.Opening(cut + 1)))
 	w.wantBid(truth, cut+1)
 	for interval := uint64(1); interval <= cut+1; interval++ {
-		var outcome struct{ Dispatch *struct{ Absent []int } }
+		var outcome struct {
+			Kind   string
+			Absent []int
+		}
 		text, err := w.Get(t.Context(), pool.Replica(1), fmt.Sprint("/v1/intervals/", interval))
 		w.check(err)
-		if w.check(json.Unmarshal(text, &outcome)); outcome.Dispatch == nil || len(outcome.Dispatch.Absent) > 0 {
+		if w.check(json.Unmarshal(text, &outcome)); outcome.Kind != "dispatch" || len(outcome.Absent) > 0 {
 			t.Errorf("interval %d: %.300s", interval, text)
 		}
 	}
