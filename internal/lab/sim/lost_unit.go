@@ -31,5 +31,13 @@ var LostUnitLies = []PairLie{
 	hidingFirstNamed(" that says that nothing could pick it up", func(d *contingency.Docket) {
 		d.Fleet.IslandsMW = make([]float64, len(d.Fleet.IslandsMW))
 	}),
-	hidingFirstNamed(" that gives the unit all the capacity", func(d *contingency.Docket) { d.Shown[0].Parts[0].Pickups[0].MW = 1e6 }),
+	hidingFirstNamed(" that gives the unit all the capacity", func(d *contingency.Docket) {
+		for _, s := range d.Starts {
+			for _, e := range s.Entries {
+				if e.Number == 1 && len(e.Parts) > 0 {
+					e.Parts[0].Pickups[0].MW = 1e6
+				}
+			}
+		}
+	}),
 }

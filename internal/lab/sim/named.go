@@ -79,8 +79,15 @@ func hidingFirstNamed(name string, change func(*contingency.Docket)) PairLie {
 	return PairLie{Name: name, Pairs: dropFirstNamed, Brief: func(b *contingency.Brief) { change(b.Docket) }}
 }
 
-func withholdFirst(d *contingency.Docket) {
-	d.Shown = slices.DeleteFunc(d.Shown, func(s contingency.Shown) bool { return s.Number == 1 })
+// withholdOthers leaves a docket only the starts that show nothing, which are those of its reader's own lists.
+func withholdOthers(d *contingency.Docket) {
+	d.Starts = slices.DeleteFunc(d.Starts, func(s contingency.Start) bool { return len(s.Entries) > 0 })
+}
+
+// skipAll has a docket say that no named contingency is guarded against.
+func skipAll(d *contingency.Docket) {
+	clear(d.Tops)
+	d.Starts = nil
 }
 
 // RaisedShares is RaisedFactors for named contingencies.
@@ -96,12 +103,17 @@ var RaisedShares = PairLie{Name: " with shares 0.1% up", Pairs: eachPair(func(p 
 var NamedLies = []PairLie{
 	RaisedShares,
 	hidingFirstNamed(" that drops a named contingency", func(*contingency.Docket) {}),
-	hidingFirstNamed(" that withholds it", withholdFirst),
+	hidingFirstNamed(" that withholds it", withholdOthers),
 	hidingFirstNamed(" that says that it is out of service", func(d *contingency.Docket) {
-		d.Entries[0] = contingency.Entry{}
-		withholdFirst(d)
+		skipAll(d)
+		d.Shared = nil
 	}),
-	hidingFirstNamed(" that says that it is skipped", func(d *contingency.Docket) { d.Entries[0].Fate, d.Entries[0].Grade = 1, 0 }),
-	hidingFirstNamed(" that understates it", func(d *contingency.Docket) { d.Entries[0].Grade = 1 }),
+	hidingFirstNamed(" that says that it is skipped", skipAll),
+	hidingFirstNamed(" that understates it", func(d *contingency.Docket) {
+		withholdOthers(d)
+		for list, g := range d.Tops {
+			d.Tops[list] = min(g, 1)
+		}
+	}),
 	hidingFirstNamed(" that calls every region idle", func(d *contingency.Docket) { clear(d.Busy) }),
 }

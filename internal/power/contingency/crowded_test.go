@@ -90,7 +90,9 @@ func TestPassingOverFaintReachesHidesNoHarm(t *testing.T) {
 	for i, b := range []contingency.Brief{
 		{Tops: []byte{1, 9}},
 		{Tops: []byte{1}, Excerpts: []contingency.Excerpt{{Rest: contingency.Tail{Grade: 9}}}},
-		{Tops: []byte{1}, Docket: &contingency.Docket{Entries: []contingency.Entry{{Grade: 9}}}},
+		{Tops: []byte{1}, Docket: &contingency.Docket{Tops: []byte{9, math.MaxUint8}}},
+		{Tops: []byte{1}, Docket: &contingency.Docket{Starts: []contingency.Start{{Rest: contingency.Tail{Grade: 9}}}}},
+		{Tops: []byte{1}, Docket: &contingency.Docket{Starts: []contingency.Start{{Entries: []contingency.Entry{{Grade: 9}}}}}},
 	} {
 		if b.Top() != 9 {
 			t.Errorf("brief %d has the top grade %d", i, b.Top())

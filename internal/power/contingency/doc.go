@@ -24,7 +24,8 @@
 // every outage in the pool, by its agent or by its auditors (brief.go, audit.go). Far outages
 // are ruled out by a bound, so only a few need to be shown.
 //
-// A named contingency loses several branches (named.go). The replicas work it out from the regions' [Part]s, and screen every
-// line against it (faults.go). A brief's [Docket] lets each region do the same for its own (docket.go). Both search as exposure.go does.
-// One may lose units too (pickup.go, fleet.go).
+// A named contingency loses several branches (named.go, graph.go), and perhaps units (pickup.go, fleet.go). The replicas work it
+// out from the regions' [Part]s, and screen every line against it (faults.go). A brief's [Docket] lets each region do the same
+// for its own lines (docket.go). Both search as exposure.go and search_units.go do. The reach rules out far contingencies
+// that lose only branches, and levers.go those that lose units.
 package contingency

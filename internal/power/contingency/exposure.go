@@ -17,9 +17,7 @@ type exposure struct {
 	targets []target    // its lines, and then the patch's ties
 	at      map[int]int // by ID
 	effects map[int]*effect
-	// An agent keeps these from one audit to the next.
-	audited   map[int]*fault
-	namedWith map[int][]int
+	audited map[int]*fault // an agent keeps these from one audit to the next
 
 	capacities   Capacities // the region's own
 	fleet        *fleet     // the last that was asked about
@@ -41,8 +39,9 @@ type effect struct {
 	swept bool
 	moved []int32
 	rough []float32
-	// A trip that is felt everywhere has these in their place, in every region: see columnsOf.
-	columns [][]float64
+	// A trip that has leads has these in their place, and so has every region for one that is felt everywhere: see columnsOf.
+	columns   [][]float64
+	onTargets map[int][]float64 // see fromLeadsOf
 }
 
 const smallFactor = 1e-3
@@ -130,7 +129,7 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 	shares := make([]float64, len(f.opened))
 	if f.wide != nil {
 		for i := range shares {
-			shares[i] = x.columnsOf(e)[i][at]
+			shares[i] = x.columnsOf(e, true)[i][at]
 		}
 		return shares
 	}
@@ -209,25 +208,19 @@ func (x *exposure) sweepAll(events []*event) int {
 // sweep solves the region's network for 1 MW sent along each branch that opens.
 func (x *exposure) sweep(e *effect) {
 	e.swept = true
-	if e.feltEverywhere() {
-		x.columnsOf(e)
+	if e.wide != nil || len(e.leads) > 0 {
+		x.columnsOf(e, false)
 		return
 	}
-	s, in := x.skeleton, x.inside
+	in := x.inside
 	angles := make([]sparse.Vector, len(e.opened))
 	for i := range e.opened {
 		k := &e.opened[i].branch
-		held := make([]float64, len(in.equivalent.Buses))
-		if k.stiffTerms {
-			dense.AddScaled(held, 1/k.mwPerRad, k.shares()[s.start[x.regionIndex]:][:len(held)])
-		} else if len(k.terms) > 0 {
-			dense.AddScaled(held, 1/k.mwPerRad, s.sharesAt(k, x.regionIndex)[:len(held)])
-		}
 		angles[i] = sparse.NewVector(make([]float64, in.paths.Nodes()), in.stiff)
 		if l, own := in.line(k.id); own {
 			angles[i].Move(in.paths.Edges()[l].From, in.paths.Edges()[l].To, 1, -1)
 		}
-		angles[i].Solve(in.paths.Factor(), sparse.Plain(held))
+		angles[i].Solve(in.paths.Factor(), sparse.Plain(x.boundaryAngles(k)))
 	}
 	shares, factors := make([]float64, len(angles)), []float64(nil)
 	for l, edge := range in.paths.Edges() {
@@ -257,48 +250,85 @@ type search struct {
 
 func (s *search) roomMW(at int) float64 { return s.floorsMW[at] - math.Abs(s.flowsMW[at]) }
 
-// A roll is some events, as a search takes them.
+// A roll is some events, as a search takes them. Each list is ascending unless it says otherwise.
 type roll struct {
-	unbounded []*event   // those that are felt everywhere
-	all       []*event   // the others, ascending
-	byRegion  [][]*event // those with a part in each, the strongest first
-	regions   []int      // that have any
+	unbounded []*event // those that are felt everywhere
+	all       []*event // the others that lose only branches
+	withUnits []*event // the rest
+	// byRegion has those of the last two in which each region has a part, the strongest first, and topsMW that strength.
+	byRegion [kinds][][]*event
+	topsMW   [kinds][]float32
+	regions  []int // that have any which loses only branches
+
+	fleet   *fleet
+	islands map[int]*islandRoll
 }
 
 func newRoll(events []*event, regions int) *roll {
-	r := &roll{byRegion: make([][]*event, regions)}
+	r := &roll{islands: map[int]*islandRoll{}}
+	for k := range kinds {
+		r.byRegion[k], r.topsMW[k] = make([][]*event, regions), make([]float32, regions)
+	}
 	for _, e := range events {
-		if e.feltEverywhere() {
+		switch {
+		case e.feltEverywhere():
 			r.unbounded = append(r.unbounded, e)
 			continue
+		case e.kind == branchesOnly:
+			r.all = append(r.all, e)
+		default:
+			r.addRises(e)
 		}
-		r.all = append(r.all, e)
-		for _, part := range e.parts {
-			r.byRegion[part.Index] = append(r.byRegion[part.Index], e)
+		for i := range e.parts {
+			list := &r.byRegion[e.kind][e.parts[i].Index]
+			*list = append(*list, e)
 		}
 	}
-	for j, list := range r.byRegion {
-		if len(list) == 0 {
-			continue
+	for k := range kinds {
+		for j, list := range r.byRegion[k] {
+			if len(list) == 0 {
+				continue
+			}
+			slices.SortFunc(list, strongerFirst)
+			r.topsMW[k][j] = topOf(list[0].strengthMW)
+			if k == branchesOnly {
+				r.regions = append(r.regions, j)
+			}
 		}
-		r.regions = append(r.regions, j)
-		slices.SortFunc(list, func(a, b *event) int { return cmp.Or(cmp.Compare(b.strengthMW, a.strengthMW), a.number-b.number) })
+	}
+	for _, island := range r.islands {
+		island.sort()
 	}
 	return r
 }
 
+func strongerFirst(a, b *event) int {
+	if a.strengthMW != b.strengthMW {
+		return cmp.Compare(b.strengthMW, a.strengthMW)
+	}
+	return a.number - b.number
+}
+
 func (s *search) run(r *roll) {
-	s.sweepAll(r.unbounded)
+	dear := slices.Concat(r.unbounded, r.byRegion[producers][s.regionIndex], r.byRegion[anyUnits][s.regionIndex])
+	s.sweepAll(dear)
 	afterMW := make([]float64, len(s.targets))
-	for _, e := range r.unbounded {
-		s.everywhere(e, afterMW)
+	for _, e := range dear {
+		s.byColumns(e, afterMW)
 	}
-	if len(r.all) == 0 {
-		return
-	}
-	s.atHome(r.byRegion[s.regionIndex])
 	shares, giveBack := s.skeleton.borrow()
 	defer giveBack()
+	if len(r.all) > 0 {
+		s.atHome(r.byRegion[branchesOnly][s.regionIndex])
+		s.branchesAfar(r, shares)
+	}
+	if len(r.withUnits) > 0 {
+		s.unitsAfar(r, shares)
+	}
+}
+
+// branchesAfar searches every target, for the events that lose only branches and reach it through the skeleton.
+func (s *search) branchesAfar(r *roll, shares []float64) {
 	away := slices.IndexFunc(r.all, func(e *event) bool { return e.partOf(s.regionIndex) == nil })
 	for at, t := range s.targets {
 		switch {
@@ -348,12 +378,12 @@ func (s *search) fromAllAfar(at int, r *roll, shares []float64) {
 	i := s.targets[at].index
 	if s.reach != nil {
 		for _, j := range r.regions {
-			s.fromAfar(at, j, float64(s.reach[i][j]), r.byRegion[j], shares)
+			s.fromAfar(at, j, float64(s.reach[i][j]), r.byRegion[branchesOnly][j], shares)
 		}
 		return
 	}
 	for _, n := range s.watchOf(i).near {
-		if events := r.byRegion[n.index]; len(events) > 0 {
+		if events := r.byRegion[branchesOnly][n.index]; len(events) > 0 {
 			s.fromAfar(at, int(n.index), float64(n.reach), events, shares)
 		}
 	}
@@ -373,12 +403,7 @@ func (s *search) fromAfar(at, regionIndex int, reach float64, events []*event, s
 		if stale < 0 {
 			stale = s.fill(shares, s.targets[at].index, regionIndex, true)
 		}
-		movedMW := 0.0
-		for i := range e.opened {
-			if k := &e.opened[i].branch; k.regionIndex == regionIndex {
-				movedMW += flowOf(k.terms, shares) / k.mwPerRad * e.sentMW[i]
-			}
-		}
+		movedMW := e.movedBy(regionIndex, shares)
 		doubtMW := (stale+noFactor)*e.strengthMW + signedMW
 		if !(math.Abs(s.flowsMW[at]+float64(len(e.parts))*movedMW)+doubtMW <= s.floorsMW[at]) {
 			s.visit(at, e)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -15,14 +16,14 @@ import (
 
 // faults are a screener's named contingencies.
 type faults struct {
-	namedWith map[int][]int
-	sources   []source // by region
-	holdings  []holding
-	busy      []Bitmap
-	fleet     *Fleet // nil unless the pool may lose a unit
-	remnants  []Fleet
-	all       []*fault // from number 1; nil for one that has no branch in service
-	counts    []Count  // by region
+	sources  []source // by region
+	holdings []holding
+	busy     []Bitmap
+	fleet    *Fleet // nil unless the pool may lose a unit
+	solved   *fleet // the same
+	remnants []Fleet
+	all      []*fault // from number 1; nil for one that has no branch in service
+	counts   []Count  // by region
 }
 
 // A source is what a holding was made from.
@@ -37,7 +38,10 @@ type source struct {
 func (s source) exposure() *exposure { return s.patch.exposedTo(s.inside, s.capacities) }
 
 // faultNs is the time that it takes to work out a fault afresh, and to screen for it once.
-const faultNs = 300_000
+const faultNs = 60_000
+
+// eventNs is the time that it takes to put a fault at some flows.
+const eventNs = 1000
 
 // useNamed follows Use. It works only if a network, the idle buses or the capacities have changed.
 func (c *Screener) useNamed() {
@@ -45,9 +49,9 @@ func (c *Screener) useNamed() {
 	if len(list) == 0 {
 		return
 	}
-	if n.namedWith == nil {
+	if n.all == nil {
 		regions := len(c.patches)
-		*n = faults{namedWith: indexNamed(list), sources: make([]source, regions), holdings: make([]holding, regions), all: make([]*fault, len(list))}
+		*n = faults{sources: make([]source, regions), holdings: make([]holding, regions), all: make([]*fault, len(list))}
 	}
 	changed := make([]bool, len(c.patches))
 	spread(len(c.patches), func(i int) {
@@ -56,7 +60,7 @@ func (c *Screener) useNamed() {
 		sameInputs := bytes.Equal(was.idle, is.idle) && slices.Equal(was.terminals, is.terminals) && slices.Equal(was.capacities, is.capacities)
 		changed[i] = was.patch != is.patch || was.inside != is.inside || !sameInputs
 		if changed[i] {
-			n.sources[i], n.holdings[i] = is, is.patch.holdingOf(v, n.namedWith)
+			n.sources[i], n.holdings[i] = is, is.patch.holdingOf(v)
 		}
 	})
 	if slices.Contains(changed, true) {
@@ -72,17 +76,26 @@ func (c *Screener) findFaults() {
 		n.fleet = c.skeleton.solveFleet(func(i int) []float64 { return n.holdings[i].capacitiesMW })
 	}
 	fleet := c.skeleton.fleetOf(n.fleet)
+	var hubs []int
 	for i, h := range n.holdings {
-		n.busy = append(n.busy, h.busy)
-		for number, part := range h.parts {
-			parts[number-1] = append(parts[number-1], n.sources[i].exposure().pickingUp(part, number, fleet))
+		x, isHub := n.sources[i].exposure(), false
+		for _, own := range h.parts {
+			part := x.pickingUp(own.Part, own.number, fleet)
+			parts[own.number-1], isHub = append(parts[own.number-1], part), isHub || len(part.Pickups) > 0
 		}
+		n.busy = append(n.busy, h.busy)
+		if isHub {
+			hubs = append(hubs, i)
+		}
+	}
+	if n.solved = fleet; len(hubs) > 0 {
+		c.findLevels(hubs)
 	}
 	clear(n.all)
 	c.briefed = nil
 	spread(len(parts), func(i int) {
 		if len(parts[i]) > 0 {
-			n.all[i] = c.skeleton.newFault(i+1, c.contingencies, parts[i], n.busy, fleet, before[i])
+			n.all[i] = c.skeleton.newFault(i+1, c.contingencies, parts[i], n.busy, fleet, before[i]).vetted()
 		}
 	})
 	c.findRemnants(before)
@@ -213,21 +226,22 @@ func (f *Flow) beginNamed(topsMW []float32) *namedScreening {
 		return nil
 	}
 	s := &namedScreening{Flow: f, flows: f.namedFlows()}
-	var events []*event
-	for _, fault := range f.c.named.all {
-		if fault == nil || fault.fate != guarded {
-			continue
+	events := make([]*event, len(f.c.named.all))
+	dense.InRuns(len(events), eventNs, func(from, to int) {
+		for i, fault := range f.c.named.all[from:to] {
+			if fault != nil && fault.fate == guarded {
+				events[from+i] = fault.at(func(k *lost) float64 { return s.flows[k.branch.regionIndex].on(k.Branch).mw })
+			}
 		}
-		e := fault.at(func(k *lost) float64 { return s.flows[k.branch.regionIndex].on(k.Branch).mw })
-		if !math.IsNaN(e.sizeMW) {
-			events = append(events, e)
-		}
-	}
+	})
+	events = slices.DeleteFunc(events, func(e *event) bool { return e == nil || math.IsNaN(e.sizeMW) })
 	s.roll = newRoll(events, len(topsMW))
-	for j, list := range s.roll.byRegion {
+	for j := range topsMW {
 		s.floorsMW = append(s.floorsMW, slices.Repeat([]float64{math.Inf(1)}, len(f.c.patches[j].watches)))
-		if len(list) > 0 && !(topsMW[j] >= topOf(list[0].strengthMW)) {
-			topsMW[j] = topOf(list[0].strengthMW)
+		for k := range kinds {
+			if top := s.roll.topsMW[k][j]; top > 0 && !(topsMW[j] >= top) {
+				topsMW[j] = top
+			}
 		}
 	}
 	return s

@@ -3,6 +3,7 @@ package contingency
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -24,8 +25,6 @@ const (
 	guarded Fate = iota
 	skipped
 	singular
-	// guardedWide is guarded, in the entry of one whose trip is wide. No grade bounds that, so every region is shown it.
-	guardedWide
 )
 
 // A named contingency is singular if less than this share of a transfer along one of its ordinary branches goes round it, once those
@@ -40,9 +39,8 @@ type fault struct {
 	*trip  // nil if it is skipped
 	fleet  *fleet
 	units  []lostUnit // by lead
-
-	busy  []Bitmap
-	graph Graph
+	// magnified says that its pairs are kept, but that it does not count as checked: see MostFactor.
+	magnified bool
 }
 
 // A trip is the branches that a fault opens, and the leads of the units that it loses. It outlasts any change of
@@ -54,11 +52,10 @@ type trip struct {
 	gains         [][]float64 // (I - Φ)⁻¹
 	wide          *wideTrip   // nil unless it opens a stiff branch
 	regular       bool
-	doubted       bool            // its pairs are kept, but it does not count as checked: see MostFactor
+	doubted       bool            // likewise, because too little goes round it
+	onTies        func() float64  // see tieFactor
 	angles        []sparse.Vector // nil unless it is sharpened: the skeleton's, when the weight of each that opens is sent along it
-	// Only one that has leads has these: see pickup.go.
-	fromLeads [][]float64     // H, by branch that opens
-	inflows   func() []inflow // by member
+	fromLeads     [][]float64     // H, by branch that opens and then by lead: see pickup.go
 }
 
 // A lost branch is a member of one of a fault's parts.
@@ -70,7 +67,7 @@ type lost struct {
 
 // newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. last is the same contingency as it was before, or nil.
 func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, busy []Bitmap, all *fleet, last *fault) *fault {
-	f := &fault{number: number, parts: parts, fate: skipped, fleet: all, busy: busy}
+	f := &fault{number: number, parts: parts, fate: skipped, fleet: all}
 	named := under.Named[number-1]
 	var members, leads []lost
 	for _, id := range named.Members() {
@@ -87,12 +84,11 @@ func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, 
 			}
 		}
 	}
-	if f.hasGraphOf(last) {
-		f.graph = last.graph
-	} else if len(members) > 0 {
-		f.graph = s.graphAround(parts, members, busy)
+	var graph Graph
+	if len(members) > 0 {
+		graph = s.graphAround(parts, members, busy)
 	}
-	places, whole := f.graph.Open()
+	places, whole := graph.Open()
 	if !whole || !f.loseUnits(leads) {
 		return f
 	}
@@ -114,14 +110,16 @@ func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, 
 	return f
 }
 
-// hasGraphOf takes a fault on the same skeleton, or nil. To find a graph afresh may take a pass over the whole skeleton.
-func (f *fault) hasGraphOf(last *fault) bool {
-	sameEnds := func(a, b Member) bool { return a.Branch == b.Branch && a.Ends == b.Ends }
-	samePiece := func(a, b Piece) bool { return a.Busy == b.Busy && slices.Equal(a.Buses, b.Buses) }
-	samePart := func(a, b Part) bool {
-		return a.Index == b.Index && slices.EqualFunc(a.Members, b.Members, sameEnds) && slices.EqualFunc(a.Pieces, b.Pieces, samePiece)
+// vetted has a new fault's fate allow for what it does to the ties, which may take solves on the whole skeleton. The replicas
+// and the regions that have a part do so. Any other is shown only what those have found to be guarded.
+func (f *fault) vetted() *fault {
+	if f.fate == guarded {
+		f.magnified = !within(MostFactor, f.onTies())
+		if !within(maxFactor, f.onTies()) {
+			f.fate = singular
+		}
 	}
-	return last != nil && slices.EqualFunc(f.parts, last.parts, samePart) && slices.EqualFunc(f.busy, last.busy, slices.Equal)
+	return f
 }
 
 // tieOrBlank returns one of the closed ties that the region at an index owns, or else a branch that has only that index.
@@ -134,138 +132,7 @@ func (s *Skeleton) tieOrBlank(regionIndex, id int) branch {
 
 func (k lost) same(other lost) bool {
 	samePlace := k.part == other.part && k.at == other.at && k.branch.regionIndex == other.branch.regionIndex
-	return samePlace && SameSheet([]Line{k.Line}, []Line{other.Line}) && slices.Equal(k.FineTerms, other.FineTerms) &&
-		slices.Equal(k.Couplings, other.Couplings) && slices.Equal(k.FineCouplings, other.FineCouplings)
-}
-
-// A Graph has a fault's members for its edges. Each node is all that stays joined without them.
-type Graph struct {
-	Ends [][2]int
-	Busy []bool // by node
-}
-
-func (s *Skeleton) graphAround(parts []Part, members []lost, busy []Bitmap) (g Graph) {
-	var first []int // of each part's pieces
-	nodeAt, bordering, outside := map[int]int{}, 0, false
-	for _, part := range parts {
-		first = append(first, len(g.Busy))
-		for _, piece := range part.Pieces {
-			g.Busy = append(g.Busy, piece.Busy)
-			if len(piece.Buses) > 0 {
-				bordering++
-				outside = outside || !piece.Busy
-			}
-		}
-	}
-	for _, k := range members {
-		g.Ends = append(g.Ends, [2]int{first[k.part] + k.Ends[0], first[k.part] + k.Ends[1]})
-		outside = outside || k.branch.tie
-	}
-	if bordering <= 1 && !outside { // as for most transformers, nothing beyond the region has a say
-		return g
-	}
-	for i, part := range parts {
-		for k, piece := range part.Pieces {
-			for _, bus := range piece.Buses {
-				nodeAt[s.start[part.Index]+bus] = first[i] + k
-			}
-		}
-	}
-	return s.joinOutside(g, nodeAt, members, busy)
-}
-
-// joinOutside merges a graph's nodes with the rest of the pool. nodeAt has those of some of the skeleton's buses.
-func (s *Skeleton) joinOutside(g Graph, nodeAt map[int]int, members []lost, busy []Bitmap) Graph {
-	pieceOf, firsts := s.ownPieces()
-	inner := len(g.Busy)
-	cut := make([]bool, len(firsts))
-	for bus := range nodeAt {
-		cut[pieceOf[bus]] = true
-	}
-	node := func(bus int) int {
-		if cut[pieceOf[bus]] {
-			return nodeAt[bus]
-		}
-		return inner + pieceOf[bus]
-	}
-	for piece, bus := range firsts {
-		j := s.owner(bus)
-		g.Busy = append(g.Busy, !cut[piece] && busy[j].Has(bus-s.start[j]))
-	}
-	var edges []sparse.Edge
-	for _, ties := range s.ties {
-		for i := range ties {
-			from, to := node(ties[i].terms[0].Bus), node(ties[i].terms[1].Bus)
-			if at := indexOfTie(members, ties[i].id); at >= 0 {
-				g.Ends[at] = [2]int{from, to}
-			} else {
-				edges = append(edges, sparse.Edge{From: from, To: to})
-			}
-		}
-	}
-	merged, kept := sparse.Pieces(edges, len(g.Busy))
-	whole := Graph{Busy: make([]bool, len(kept))}
-	for n, isBusy := range g.Busy {
-		whole.Busy[merged[n]] = whole.Busy[merged[n]] || isBusy
-	}
-	for _, ends := range g.Ends {
-		whole.Ends = append(whole.Ends, [2]int{merged[ends[0]], merged[ends[1]]})
-	}
-	return whole
-}
-
-func indexOfTie(members []lost, id int) int {
-	for i := range members {
-		if members[i].branch.id == id {
-			return i
-		}
-	}
-	return -1
-}
-
-// piecesOfRegions numbers the skeleton's buses by what the regions' own links join, as sparse.Pieces does.
-func (s *Skeleton) piecesOfRegions() (pieceOf, firsts []int) {
-	for i, e := range s.regions {
-		own, first := sparse.Pieces(e.Links, len(e.Buses))
-		for _, piece := range own {
-			pieceOf = append(pieceOf, len(firsts)+piece)
-		}
-		for _, bus := range first {
-			firsts = append(firsts, s.start[i]+bus)
-		}
-	}
-	return pieceOf, firsts
-}
-
-// Open takes the edges in order, and leaves closed any that would cut off only idle buses. It reports false if one would part two that are busy.
-func (g Graph) Open() (opened []int, whole bool) {
-	isOpen := make([]bool, len(g.Ends))
-	isBusy := func(node int) bool { return g.Busy[node] }
-	for i, ends := range g.Ends {
-		isOpen[i] = true
-		switch near := g.reach(ends[0], isOpen); {
-		case slices.Contains(near, ends[1]):
-			opened = append(opened, i)
-		case slices.ContainsFunc(near, isBusy) && slices.ContainsFunc(g.reach(ends[1], isOpen), isBusy):
-			return nil, false
-		default:
-			isOpen[i] = false
-		}
-	}
-	return opened, true
-}
-
-// reach lists the nodes that the closed edges join to one.
-func (g Graph) reach(from int, isOpen []bool) []int {
-	nodes := []int{from}
-	for at := 0; at < len(nodes); at++ {
-		for i, ends := range g.Ends {
-			if side := slices.Index(ends[:], nodes[at]); side >= 0 && !isOpen[i] && !slices.Contains(nodes, ends[1-side]) {
-				nodes = append(nodes, ends[1-side])
-			}
-		}
-	}
-	return nodes
+	return samePlace && k.sameNetwork(other.Member)
 }
 
 // newTrip takes n branches that open, and then some leads.
@@ -290,9 +157,7 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	if !solve() {
 		return t
 	}
-	factor := t.tieFactor()
-	t.doubted = t.doubted || !within(MostFactor, factor)
-	t.regular = within(maxFactor, factor)
+	t.regular, t.onTies = true, sync.OnceValue(t.tieFactor)
 	if len(t.leads) > 0 {
 		t.measureLeads()
 	}
@@ -303,11 +168,13 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 func (t *trip) solve() bool {
 	opened, n := t.opened, len(t.opened)
 	rows := make([][]float64, n) // I - Φ, and then I
+	trails, giveBack := t.borrowTrails()
+	defer giveBack()
 	for i := range opened {
 		l := &opened[i]
 		rows[i] = make([]float64, 2*n)
 		rows[i][i], rows[i][n+i] = 1, 1
-		for j, share := range t.carriedBy(&l.branch) {
+		for j, share := range t.carriedAlong(trails, &l.branch) {
 			if k := &opened[j]; k.part == l.part && l.at < len(k.Couplings) {
 				rows[i][j] -= k.Couplings[l.at]
 			}
@@ -382,6 +249,29 @@ func (t *trip) leftOver(i int) []float64 {
 // carriedBy returns a branch's flow, by way of the skeleton, for 1 MW sent along each that opens. It uses no opening,
 // since only some parties have those.
 func (t *trip) carriedBy(l *branch) []float64 {
+	trails, giveBack := t.borrowTrails()
+	defer giveBack()
+	return t.carriedAlong(trails, l)
+}
+
+// tripTrails has the trail of each branch that a trip opens, or an empty one until that is needed.
+type tripTrails struct {
+	opened [grid.MaxMembers][]float64
+	signed []float64 // scratch
+}
+
+var spareTrails = sync.Pool{New: func() any { return new(tripTrails) }}
+
+func (t *trip) borrowTrails() (trails *tripTrails, giveBack func()) {
+	trails = spareTrails.Get().(*tripTrails)
+	for i := range t.opened {
+		trails.opened[i] = trails.opened[i][:0]
+	}
+	return trails, func() { spareTrails.Put(trails) }
+}
+
+// carriedAlong is carriedBy, for a caller that asks about several branches.
+func (t *trip) carriedAlong(trails *tripTrails, l *branch) []float64 {
 	s, shares := t.skeleton, make([]float64, len(t.opened))
 	var trail []float64
 	for i := range t.opened {
@@ -395,10 +285,14 @@ func (t *trip) carriedBy(l *branch) []float64 {
 			shares[i] = FlowAt(k.terms, sparse.Plain(l.shares())) / k.mwPerRad
 		default:
 			if trail == nil {
-				trail = s.signedTrail(l, nil)
+				trail = s.signedTrail(l, trails.signed)
+				trails.signed = trail
+			}
+			if len(trails.opened[i]) == 0 {
+				trails.opened[i] = s.trail(k, trails.opened[i])
 			}
 			shared := s.trails[l.regionIndex]().Shared(s.trails[k.regionIndex](), nil)
-			shares[i] = sparse.Product(trail, s.trail(k, nil), shared) / k.mwPerRad
+			shares[i] = sparse.Product(trail, trails.opened[i], shared) / k.mwPerRad
 		}
 	}
 	return shares
@@ -429,37 +323,92 @@ func (t *trip) tieFactor() (largest float64) {
 	if !s.capacitors && !within(maxMW, strength) {
 		return math.Inf(1)
 	}
-	if !s.capacitors || t.wide == nil && strength <= usualStrength {
+	if !s.capacitors || t.wide == nil && (strength <= usualStrength || t.netStrength() <= usualStrength) {
 		return 0
 	}
 	var angles [][]float64
 	for j := range t.opened {
 		angles = append(angles, s.along(&t.opened[j].branch))
 	}
-	for _, tie := range slices.Concat(s.ties...) {
-		if t.opens(tie.id) {
-			continue
-		}
-		for _, factor := range t.factorsOnTie(&tie, angles) {
-			largest = max(largest, math.Abs(factor))
+	var shares, factors []float64
+	for _, ties := range s.ties {
+		for i := range ties {
+			switch tie := &ties[i]; {
+			case t.opens(tie.id):
+				continue
+			case t.wide != nil:
+				factors = t.wide.factorsFrom(t.widelyCarriedBy(tie))
+			case tie.stiffTerms:
+				factors = t.factorsFrom(t.carriedBy(tie), factors[:0])
+			default:
+				shares = shares[:0]
+				for _, each := range angles {
+					shares = append(shares, flowOf(tie.terms, each))
+				}
+				factors = t.factorsFrom(shares, factors[:0])
+			}
+			for _, factor := range factors {
+				largest = max(largest, math.Abs(factor))
+			}
 		}
 	}
 	return largest
 }
 
-// factorsOnTie takes the skeleton's angles for 1 MW sent along each branch that opens.
-func (t *trip) factorsOnTie(tie *branch, angles [][]float64) []float64 {
-	if t.wide != nil {
-		return t.wide.factorsFrom(t.widelyCarriedBy(tie))
+// netStrength is how many MW the trip moves among the skeleton's buses, if each branch that opens carries 1 MW.
+// Branches that meet at a bus have large gains, but most of what those send cancels.
+func (t *trip) netStrength() (mw float64) {
+	sentMW := make([]float64, len(t.members))
+	for k := range t.opened {
+		for j := range t.opened {
+			sentMW[j] = t.gains[j][k]
+		}
+		mw += transferMW(t.inflow(sentMW, func(*lost) bool { return true }))
 	}
-	if tie.stiffTerms {
-		return t.factorsFrom(t.carriedBy(tie), nil)
+	return mw
+}
+
+// inflow is what comes out at the skeleton's buses, when so much is sent along each of some members or put in at a lead.
+func (t *trip) inflow(sentMW []float64, counts func(*lost) bool) []Term {
+	byBus, giveBack := t.skeleton.borrow()
+	defer giveBack()
+	each := func(do func(i int, terms []Term)) {
+		for i := range t.members {
+			if counts(&t.members[i]) {
+				do(i, t.members[i].branch.terms)
+			}
+		}
 	}
-	shares := make([]float64, len(angles))
-	for j := range shares {
-		shares[j] = flowOf(tie.terms, angles[j])
+	most := 0
+	each(func(_ int, terms []Term) {
+		most = max(most, len(terms))
+		for _, term := range terms {
+			byBus[term.Bus] = 0
+		}
+	})
+	each(func(i int, terms []Term) {
+		perTerm := sentMW[i] / t.members[i].branch.mwPerRad
+		for _, term := range terms {
+			byBus[term.Bus] += float64(perTerm * term.MWPerRad)
+		}
+	})
+	net := make([]Term, 0, most)
+	each(func(_ int, terms []Term) {
+		for _, term := range terms {
+			if mw := byBus[term.Bus]; mw != 0 {
+				net, byBus[term.Bus] = append(net, Term{term.Bus, mw}), 0
+			}
+		}
+	})
+	return net
+}
+
+// transferMW is how much an inflow moves from some buses to others, if it adds up to nothing.
+func transferMW(inflow []Term) (mw float64) {
+	for _, t := range inflow {
+		mw += math.Abs(t.MWPerRad)
 	}
-	return t.factorsFrom(shares, nil)
+	return mw / 2
 }
 
 func (t *trip) opens(branch int) bool {
@@ -489,7 +438,7 @@ func (f *fault) countIn(n *Count, regionIndex int) {
 	switch {
 	case f.fate == skipped:
 		n.Skipped++
-	case f.fate == singular, f.doubted:
+	case f.fate == singular, f.doubted, f.magnified:
 		n.Singular++
 	default:
 		n.Checked++
@@ -499,31 +448,4 @@ func (f *fault) countIn(n *Count, regionIndex int) {
 // WithNamed adds a region's count of named contingencies to that of its single ones.
 func (n Count) WithNamed(named Count) Count {
 	return n.plus(named)
-}
-
-// An event is a guarded fault at some flows.
-type event struct {
-	*fault
-	flowsMW []float64 // by member
-	sentMW  []float64 // by branch that opens, for those branches' flows alone
-	sizeMW  float64   // of all the flows
-	// Unless it loses a unit, the event moves no line by more than strengthMW times its greatest reach into one of the parts' regions.
-	strengthMW float64
-}
-
-func (f *fault) at(flowMW func(k *lost) float64) *event {
-	e := &event{fault: f, flowsMW: make([]float64, len(f.members)), sentMW: make([]float64, len(f.opened))}
-	for i := range f.members {
-		e.flowsMW[i] = flowMW(&f.members[i])
-		e.sizeMW += math.Abs(e.flowsMW[i])
-	}
-	movedMW := make([]float64, len(f.parts))
-	for i := range f.opened {
-		for k, mw := range e.flowsMW[:len(f.opened)] {
-			e.sentMW[i] += float64(f.gains[i][k] * mw)
-		}
-		movedMW[f.opened[i].part] += float64(math.Abs(e.sentMW[i]) * f.opened[i].branch.leaving())
-	}
-	e.strengthMW = float64(len(f.parts)) * slices.Max(movedMW)
-	return e
 }

@@ -3,7 +3,10 @@ package contingency
 import (
 	"math"
 	"slices"
+	"sort"
+	"sync"
 
+	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -59,23 +62,33 @@ func (b *Bitmap) Code(c *wire.Coder) { c.Bytes((*[]byte)(b)) }
 // A cut is the share of a Part that changes only with the region's own network.
 type cut struct {
 	number  int
+	ties    []int // the contingency's that end in the region
 	members []Member
 	pieces  []Piece
 	pieceOf []uint8 // by bus, from 1; 0 for a bus that is in none
 }
 
-// allCuts has one for each named contingency that has a line of the region.
+// allCuts has one for each named contingency that has a line or a tie of the region.
 func (in *Inside) allCuts() (cuts []cut) {
+	// Nearly all of a long list is elsewhere, and a sieve shows that quicker than a search.
+	const sieveBits = 1 << 16
+	sieve := make([]bool, sieveBits)
+	for i := range in.lines {
+		sieve[in.lines[i].ID%sieveBits] = true
+	}
+	for _, t := range in.equivalent.Ties {
+		sieve[t.ID%sieveBits] = true
+	}
+	passes := func(id int) bool { return sieve[id%sieveBits] }
+	leadPasses := func(gen int) bool { return passes(grid.Lead(gen)) }
 	var lines [][]int
-	for i, named := range in.contingencies.Named {
-		var own []int
-		for _, id := range named.Members() {
-			if l, found := in.line(id); found {
-				own = append(own, l)
-			}
+	for i := range in.contingencies.Named {
+		named := &in.contingencies.Named[i]
+		if !slices.ContainsFunc(named.Branches, passes) && !slices.ContainsFunc(named.Gens, leadPasses) {
+			continue
 		}
-		if own != nil {
-			cuts, lines = append(cuts, cut{number: i + 1}), append(lines, own)
+		if own, ties := in.membersOf(named); len(own)+len(ties) > 0 {
+			cuts, lines = append(cuts, cut{number: i + 1, ties: ties}), append(lines, own)
 		}
 	}
 	dense.InRuns(len(cuts), 20*len(in.lines), func(from, to int) {
@@ -86,7 +99,23 @@ func (in *Inside) allCuts() (cuts []cut) {
 	return cuts
 }
 
+// membersOf returns the indices of a contingency's lines in the region, and the numbers of its ties there.
+func (in *Inside) membersOf(named *grid.NamedContingency) (lines, ties []int) {
+	byID := func(t grid.Tie, id int) int { return t.ID - id }
+	for _, id := range named.Members() {
+		if l, found := in.line(id); found {
+			lines = append(lines, l)
+		} else if _, found := slices.BinarySearchFunc(in.equivalent.Ties, id, byID); found {
+			ties = append(ties, id)
+		}
+	}
+	return lines, ties
+}
+
 func (in *Inside) cutAt(c *cut, lines []int) {
+	if len(lines) == 0 {
+		return
+	}
 	edges := slices.Clone(in.paths.Edges())
 	for _, l := range lines {
 		edges[l].To = edges[l].From
@@ -150,17 +179,38 @@ func (in *Inside) busyBuses(idle Bitmap) (busy []int) {
 	return busy
 }
 
-// A holding is one region's parts, by the number of their named contingency.
+type numberedPart struct {
+	number int // of its named contingency
+	Part
+}
+
+// A holding is one region's parts.
 type holding struct {
-	parts map[int]Part
-	busy  Bitmap // marks the boundary buses that its lines join to a bus that is not idle
+	parts []numberedPart // ascending
+	busy  Bitmap         // marks the boundary buses that its lines join to a bus that is not idle
 	// capacitiesMW has its units' as they come out at the boundary, in a pool that may lose one.
 	capacitiesMW []float64
 }
 
-// holdingOf takes the region's view, and the numbers of the named contingencies that have each branch.
-func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
-	h, in := holding{parts: map[int]Part{}}, v.network(p.under)
+func (h *holding) find(number int) (at int, found bool) {
+	at = sort.Search(len(h.parts), func(i int) bool { return h.parts[i].number >= number })
+	return at, at < len(h.parts) && h.parts[at].number == number
+}
+
+func (h *holding) has(number int) bool {
+	_, found := h.find(number)
+	return found
+}
+
+// part takes the number of one that the holding has.
+func (h *holding) part(number int) Part {
+	at, _ := h.find(number)
+	return h.parts[at].Part
+}
+
+// holdingOf takes the region's view.
+func (p *Patch) holdingOf(v *View) (h holding) {
+	in := v.network(p.under)
 	if in == nil {
 		return h
 	}
@@ -170,24 +220,14 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 			busy = append(busy, bus)
 		}
 	}
-	if p.under.LosesGens() {
+	if p.losesGens {
 		_, h.capacitiesMW = in.inject(v.Capacities, nil)
 	}
-	for _, c := range in.cuts() {
-		part := Part{p.regionIndex, slices.Clip(c.members), slices.Clone(c.pieces), nil}
-		for _, bus := range busy {
-			if k := c.pieceOf[bus]; k > 0 {
-				part.Pieces[k-1].Busy = true
-			}
-		}
-		if slices.ContainsFunc(part.Members, part.inService) {
-			h.parts[c.number] = part
-		}
-	}
-	for _, tie := range p.skeleton.ties[p.regionIndex] {
-		for _, number := range namedWith[tie.id] {
-			part := h.parts[number]
-			h.parts[number] = Part{p.regionIndex, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, nil}
+	cuts := in.cuts()
+	h.parts = make([]numberedPart, 0, len(cuts))
+	for i := range cuts {
+		if part := p.partFrom(&cuts[i], busy); len(part.Members) > 0 {
+			h.parts = append(h.parts, numberedPart{cuts[i].number, part})
 		}
 	}
 	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
@@ -199,15 +239,53 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 	return h
 }
 
-// indexNamed lists, by branch, the numbers of the named contingencies that have it.
-func indexNamed(list []grid.NamedContingency) map[int][]int {
-	namedWith := map[int][]int{}
-	for i, named := range list {
-		for _, id := range named.Branches {
-			namedWith[id] = append(namedWith[id], i+1)
+// partFrom takes the region's buses that are not idle. The part has no members if none is in service.
+func (p *Patch) partFrom(c *cut, busy []int) Part {
+	part := Part{Index: p.regionIndex, Members: slices.Clip(c.members), Pieces: slices.Clone(c.pieces)}
+	for i, idle := 0, len(c.pieces); i < len(busy) && idle > 0; i++ {
+		if k := c.pieceOf[busy[i]]; k > 0 && !part.Pieces[k-1].Busy {
+			part.Pieces[k-1].Busy, idle = true, idle-1
 		}
 	}
-	return namedWith
+	if !slices.ContainsFunc(part.Members, part.inService) {
+		part.Members, part.Pieces = nil, nil
+	}
+	for _, id := range c.ties {
+		if p.skeleton.tieOrBlank(p.regionIndex, id).tie {
+			part.Members = append(part.Members, Member{Line: Line{Branch: id}})
+		}
+	}
+	return part
+}
+
+// digest covers the part with its flows.
+func (part *Part) digest() merkle.Hash {
+	kept := encodings.Get().(*[]byte)
+	defer encodings.Put(kept)
+	*kept = wire.Append((*kept)[:0], part)
+	return merkle.Leaf(*kept)
+}
+
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
+// equal reports whether two parts have the same figures.
+func (part Part) equal(other Part) bool {
+	sameMember := func(a, b Member) bool {
+		return a.sameNetwork(&b) && a.Ends == b.Ends && a.FlowMW == b.FlowMW && a.BackMW == b.BackMW
+	}
+	samePiece := func(a, b Piece) bool { return a.Busy == b.Busy && slices.Equal(a.Buses, b.Buses) }
+	return part.Index == other.Index &&
+		slices.EqualFunc(part.Members, other.Members, sameMember) &&
+		slices.EqualFunc(part.Pieces, other.Pieces, samePiece) &&
+		slices.Equal(part.Pickups, other.Pickups)
+}
+
+// sameNetwork compares all that a trip is made from.
+func (m *Member) sameNetwork(other *Member) bool {
+	return SameSheet([]Line{m.Line}, []Line{other.Line}) &&
+		slices.Equal(m.FineTerms, other.FineTerms) &&
+		slices.Equal(m.Couplings, other.Couplings) &&
+		slices.Equal(m.FineCouplings, other.FineCouplings)
 }
 
 // carrying returns a copy of the part with its members' flows.

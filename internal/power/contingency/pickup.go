@@ -3,7 +3,6 @@ package contingency
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -137,57 +136,24 @@ func (x *exposure) pickingUp(part Part, number int, f *fleet) Part {
 	return part
 }
 
-// An inflow is what is put in at each of the skeleton's buses, with the angles that follow.
-type inflow struct{ mw, angles []float64 }
-
-// sent is the inflow of 1 MW that is sent along a branch.
-func (s *Skeleton) sent(k *branch) inflow {
-	mw := make([]float64, s.buses())
-	for _, t := range k.terms {
-		mw[t.Bus] += t.MWPerRad / k.mwPerRad
+// driven is a branch's flow by way of the skeleton, for 1 MW that is sent along another or put in at a lead.
+func (s *Skeleton) driven(l, k *branch) float64 {
+	switch {
+	case len(l.terms) == 0 || len(k.terms) == 0:
+		return 0
+	case l.stiffTerms:
+		return flowOf(k.terms, l.shares()) / k.mwPerRad
 	}
-	angles := slices.Clone(mw)
-	s.factor.Solve(angles, nil)
-	return inflow{mw, angles}
-}
-
-// A knownInflow is that of the last branch of some number that a skeleton was asked about.
-type knownInflow struct {
-	branch
-	inflow func() inflow
-}
-
-// sentOnce is sent, for all the agents of a process. Each is shown the same units.
-func (s *Skeleton) sentOnce(k *branch) inflow {
-	fresh := &knownInflow{*k, sync.OnceValue(func() inflow { return s.sent(k) })}
-	last, _ := s.inflows.LoadOrStore(k.id, fresh)
-	if known := last.(*knownInflow); known.mwPerRad == k.mwPerRad && slices.Equal(known.terms, k.terms) {
-		return known.inflow()
-	}
-	s.inflows.Store(k.id, fresh)
-	return fresh.inflow()
-}
-
-// drivenMW is a branch's flow by way of the skeleton.
-func (x inflow) drivenMW(l *branch) float64 {
-	if l.stiffTerms {
-		return dense.Dot(l.shares(), x.mw)
-	}
-	return FlowAt(l.terms, sparse.Plain(x.angles))
+	return s.byTrails(l, k)
 }
 
 // measureLeads completes a trip that has some.
 func (t *trip) measureLeads() {
-	t.inflows = sync.OnceValue(func() (all []inflow) {
-		for i := range t.members {
-			all = append(all, t.skeleton.sentOnce(&t.members[i].branch))
-		}
-		return all
-	})
 	for i := range t.opened {
 		k, shares := &t.opened[i], make([]float64, len(t.leads))
-		for h, lead := range t.leads {
-			shares[h] = t.inflows()[len(t.opened)+h].drivenMW(&k.branch)
+		for h := range t.leads {
+			lead := &t.leads[h]
+			shares[h] = t.skeleton.driven(&k.branch, &lead.branch)
 			if lead.part == k.part {
 				shares[h] += entryOr(lead.Couplings, k.at, 0)
 			}
@@ -248,14 +214,15 @@ func (f *fault) moved(g, island int, fleetMW float64, fromLeads []float64) float
 	return fleetMW/f.units[g].survivingMW - fromLeads[g]
 }
 
-// flowsOf returns every target's, given what the region's buses put in, its boundary's angles, and what the skeleton drives through a branch.
-func (x *exposure) flowsOf(own Capacities, boundary []float64, drivenMW func(*branch) float64) []float64 {
+// flowsOf returns those of the first so many targets. It takes what the region's buses put in, its boundary's angles,
+// and what the skeleton drives through a branch.
+func (x *exposure) flowsOf(count int, own Capacities, boundary []float64, drivenMW func(*branch) float64) []float64 {
 	var angles, local sparse.Vector
 	if x.inside != nil {
 		angles, _ = x.inside.inject(own, boundary)
 	}
-	mw := make([]float64, len(x.targets))
-	for at, t := range x.targets {
+	mw := make([]float64, count)
+	for at, t := range x.targets[:count] {
 		switch {
 		case x.isTie(at):
 			mw[at] = drivenMW(&x.branches[t.index])
@@ -271,16 +238,59 @@ func (x *exposure) flowsOf(own Capacities, boundary []float64, drivenMW func(*br
 	return mw
 }
 
-// columnsOf is H, by target, for each member of a trip that is felt everywhere.
-func (x *exposure) columnsOf(e *effect) [][]float64 {
-	if e.wide != nil && e.columns == nil {
+// columnsOf is H, by target, for each member of a trip. It leaves out the ties unless they are asked for.
+func (x *exposure) columnsOf(e *effect, withTies bool) [][]float64 {
+	s, count := x.skeleton, len(x.targets)
+	if !withTies && e.wide == nil {
+		count -= len(x.branches) - len(x.sheet)
+	}
+	if len(e.columns) > 0 && len(e.columns[0]) >= count {
+		return e.columns
+	}
+	e.columns = nil
+	if e.wide != nil {
 		e.columns = x.wideColumns(e.trip)
 	}
 	for i := len(e.columns); i < len(e.members); i++ {
-		sent, start := e.inflows()[i], x.skeleton.start[x.regionIndex:]
-		e.columns = append(e.columns, x.flowsOf(x.inside.sending(e.members[i].Branch), sent.angles[start[0]:start[1]], sent.drivenMW))
+		k := &e.members[i].branch
+		drivenMW := func(l *branch) float64 { return s.driven(l, k) }
+		e.columns = append(e.columns, x.flowsOf(count, x.inside.sending(k.id), x.boundaryAngles(k), drivenMW))
 	}
 	return e.columns
+}
+
+// boundaryAngles are the region's, for 1 MW that is sent along a branch or put in at a lead.
+func (x *exposure) boundaryAngles(k *branch) []float64 {
+	s := x.skeleton
+	angles := make([]float64, len(s.regions[x.regionIndex].Buses))
+	if k.stiffTerms {
+		dense.AddScaled(angles, 1/k.mwPerRad, k.shares()[s.start[x.regionIndex]:][:len(angles)])
+	} else if len(k.terms) > 0 {
+		dense.AddScaled(angles, 1/k.mwPerRad, s.sharesAt(k, x.regionIndex)[:len(angles)])
+	}
+	return angles
+}
+
+// fromLeadsOf is a target's H, for each of a guarded fault's leads.
+func (x *exposure) fromLeadsOf(at int, f *fault) []float64 {
+	e, shares := x.effectOf(f), make([]float64, len(f.leads))
+	switch known, isKnown := e.onTargets[at]; {
+	case isKnown:
+		return known
+	case !x.isTie(at) && f.partOf(x.regionIndex) != nil:
+		for h, column := range x.columnsOf(e, false)[len(f.opened):] {
+			shares[h] = column[at]
+		}
+	case x.hasTerms(at):
+		for h := range shares {
+			shares[h] = x.skeleton.driven(&x.branches[x.targets[at].index], &f.leads[h].branch)
+		}
+		if e.onTargets == nil {
+			e.onTargets = map[int][]float64{}
+		}
+		e.onTargets[at] = shares
+	}
+	return shares
 }
 
 func (x *exposure) islandOf(at int) int {
@@ -293,11 +303,7 @@ func (x *exposure) islandOf(at int) int {
 
 // withUnits follows a target's factors for the branches that a guarded fault opens with those for the units that it loses.
 func (x *exposure) withUnits(at int, f *fault, opened []float64) []float64 {
-	var fromLeads []float64
-	for _, column := range x.columnsOf(x.effectOf(f))[len(f.opened):] {
-		fromLeads = append(fromLeads, column[at])
-	}
-	factors := slices.Clip(opened)
+	factors, fromLeads := slices.Clip(opened), x.fromLeadsOf(at, f)
 	for g, u := range f.units {
 		factor := f.moved(g, x.islandOf(at), x.fleetMW(f.fleet)[at], fromLeads)
 		for k, moved := range u.onOpened {
@@ -311,28 +317,49 @@ func (x *exposure) withUnits(at int, f *fault, opened []float64) []float64 {
 	return factors
 }
 
-// feltEverywhere reports whether no bound would rule out much of what a trip moves. A unit's pickup moves
-// a whole island, and what a stiff branch sends to other regions is lost in the rounding of their reach.
-func (t *trip) feltEverywhere() bool { return len(t.leads) > 0 || t.wide != nil }
+// feltEverywhere reports whether no bound rules out what a guarded fault moves. What a stiff branch sends
+// to other regions is lost in the rounding of their reach, and the levers are for the whole fleet.
+func (f *fault) feltEverywhere() bool {
+	return f.wide != nil || len(f.units) > 0 && f.fleet.without != 0
+}
 
-// everywhere searches all the targets for an event that is felt everywhere. afterMW is scratch space.
-func (s *search) everywhere(e *event, afterMW []float64) {
-	// Each island's survivors rise by one share of their capacities. The fleet has the lost units rise with them, so they give that back.
-	risen, sentMW := map[int]float64{}, append(slices.Clone(e.sentMW), make([]float64, len(e.units))...)
-	lostMW := e.flowsMW[len(e.opened):]
-	for g, u := range e.units {
-		risen[u.island] += lostMW[g] / u.survivingMW
+// pickUp adds an event's units to what it sends. Each island's survivors rise by one share of their capacities.
+// The fleet has the lost units rise with them, so they give that back.
+func (e *event) pickUp() {
+	if len(e.units) == 0 {
+		return
 	}
+	lostMW, sentMW := e.flowsMW[len(e.opened):], e.sentMW[len(e.opened):]
+	e.risen, e.kind = make([]float64, len(e.units)), producers
 	for g, u := range e.units {
-		sentMW[len(e.opened)+g] = -lostMW[g] - float64(risen[u.island]*u.capacityMW)
+		for h, other := range e.units {
+			if other.island == u.island {
+				e.risen[g] += lostMW[h] / other.survivingMW
+			}
+		}
+		sentMW[g] = -lostMW[g] - float64(e.risen[g]*u.capacityMW)
+		if sentMW[g] > 0 {
+			e.kind = anyUnits
+		}
 		for k := range e.opened {
-			sentMW[k] += float64(lostMW[g] * dense.Dot(e.gains[k], u.onOpened))
+			e.sentMW[k] += float64(lostMW[g] * dense.Dot(e.gains[k], u.onOpened))
 		}
 	}
+}
+
+// byColumns searches the region's lines for one event, and its ties too if that is felt everywhere. afterMW is scratch space.
+func (s *search) byColumns(e *event, afterMW []float64) {
+	columns := s.columnsOf(s.effectOf(e.fault), e.feltEverywhere())
+	if len(columns) > 0 {
+		afterMW = afterMW[:len(columns[0])]
+	}
 	copy(afterMW, s.flowsMW)
-	fleetMW := s.fleetMW(e.fleet)
-	for i, column := range s.columnsOf(s.effectOf(e.fault)) {
-		dense.AddScaled(afterMW, sentMW[i], column)
+	for i, column := range columns {
+		dense.AddScaled(afterMW, e.sentMW[i], column)
+	}
+	var fleetMW []float64
+	if len(e.units) > 0 {
+		fleetMW = s.fleetMW(e.fleet)
 	}
 	island, share, doubtMW := -1, 0.0, smallFactor*e.sizeMW+signedMW
 	for at, mw := range afterMW {
@@ -341,7 +368,7 @@ func (s *search) everywhere(e *event, afterMW []float64) {
 		}
 		if len(e.units) > 0 {
 			if own := s.islands[at]; own != island {
-				island, share = own, risen[own]
+				island, share = own, e.risenIn(own)
 			}
 			mw += share * fleetMW[at]
 		}
@@ -349,4 +376,13 @@ func (s *search) everywhere(e *event, afterMW []float64) {
 			s.visit(at, e)
 		}
 	}
+}
+
+func (e *event) risenIn(island int) float64 {
+	for g, u := range e.units {
+		if u.island == island {
+			return e.risen[g]
+		}
+	}
+	return 0
 }

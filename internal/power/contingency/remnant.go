@@ -59,10 +59,10 @@ func (c *Screener) findRemnants(before []*fault) {
 		remnant.Without = f.number
 		fleet, parts := c.skeleton.fleetOf(remnant), slices.Clone(f.parts)
 		for k, part := range parts {
-			parts[k] = n.sources[part.Index].exposure().pickingUp(n.holdings[part.Index].parts[f.number], f.number, fleet)
+			parts[k] = n.sources[part.Index].exposure().pickingUp(n.holdings[part.Index].part(f.number), f.number, fleet)
 		}
 		n.remnants = append(n.remnants, *remnant)
-		n.all[i] = c.skeleton.newFault(f.number, c.contingencies, parts, n.busy, fleet, before[i])
+		n.all[i] = c.skeleton.newFault(f.number, c.contingencies, parts, n.busy, fleet, before[i]).vetted()
 		c.workNs += faultNs
 	}
 }
@@ -74,6 +74,9 @@ func (a *Audit) openRemnants(remnants []Fleet) error {
 		if r.Without <= last {
 			return errors.New("the fleets that survive are out of order")
 		}
+		if r.Without > len(a.under.Named) {
+			return errors.New("a fleet survives a contingency that the pool does not have")
+		}
 		if err := a.openFleet(&r); err != nil {
 			return err
 		}
@@ -82,15 +85,20 @@ func (a *Audit) openRemnants(remnants []Fleet) error {
 	return nil
 }
 
-// fleetFor returns the one that the docket gives a named contingency, and sees that it is true of the region.
-func (n *namedAudit) fleetFor(number int) (*fleet, error) {
-	remnants := n.brief.Docket.Remnants
+// checkRemnant is for every region, since none is true unless all the buses of its islands balance.
+func (n *namedAudit) checkRemnant(r *Fleet) error {
+	*n.budget--
+	return n.checkFleet(n.skeleton.fleetOf(r), n.exposure.remnantMW(r.Without))
+}
+
+// fleetFor returns the one that the docket gives a named contingency.
+func (n *namedAudit) fleetFor(number int) *fleet {
+	remnants := n.docket.Remnants
 	at, found := slices.BinarySearchFunc(remnants, number, func(r Fleet, number int) int { return r.Without - number })
 	if !found {
-		return n.fleet, nil
+		return n.fleet
 	}
-	remnant := n.skeleton.fleetOf(&remnants[at])
-	return remnant, n.checkFleet(remnant, n.exposure.remnantMW(number))
+	return n.skeleton.fleetOf(&remnants[at])
 }
 
 // codeRemnants codes what a dispatch commits to.

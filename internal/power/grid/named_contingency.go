@@ -14,11 +14,12 @@ import (
 
 // These bound a pool's named contingencies, the branches and generators of one, and its name.
 const (
-	MaxNamed            = 1 << 14
+	MaxNamed            = 1 << 16
 	MaxMembers          = 32
 	MaxContingencyBytes = 128
-	// MaxWithGens bounds the members of all those that lose a generator. A replica keeps a number for each of them and each branch of the pool.
-	MaxWithGens = 1024
+	// MaxWithGens bounds the members of all those that lose a generator. A replica keeps a number for each
+	// of them and each line of its region.
+	MaxWithGens = 1 << 14
 )
 
 // A NamedContingency loses all its branches and generators at once. The branches open in the order of the list: see docs/model.md.

@@ -21,6 +21,7 @@ var (
 	lostTogether = atMost(grid.MaxMembers)
 	outages      = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties + grid.MaxNamed })
 	islands      = ofPool(func(x *pool.Extents) int { return x.Total.Buses })
+	namedLists   = ofPool(func(x *pool.Extents) int { return contingency.NamedListsPerRegion * x.Agents })
 	busBits      = ofRegion(func(e pool.Extent) int { return e.Buses/8 + 1 })
 )
 
@@ -35,11 +36,12 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Capacity]():    {"Bus": {buses}},
 	reflect.TypeFor[contingency.Pickup]():      {"Island": {islands}},
 	reflect.TypeFor[model.OwnPrice]():          {"Gen": {anID}},
-	reflect.TypeFor[contingency.Docket]():      {"Entries Shown Remnants": {named}, "Busy": {agents, busBits}},
+	reflect.TypeFor[contingency.Docket]():      {"Shared Remnants": {named}, "Busy": {agents, busBits}, "Tops Starts": {namedLists}},
 	reflect.TypeFor[contingency.Fleet]():       {"Without": {named}, "IslandsMW": {islands}, "Shown": {agents}},
 	reflect.TypeFor[contingency.FleetAngles](): {"Index": {agents}, "Coarse Fine": {buses}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[contingency.Entry]():       {"Regions": {lostTogether, agents}, "Fate Grade": {atMost(math.MaxUint8)}},
-	reflect.TypeFor[contingency.Shown]():       {"Number": {named}, "Parts": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Start]():       {"List": {namedLists}, "Entries": {named}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Entry]():       {"Number": {named}, "Grade": {atMost(math.MaxUint8)}, "Parts": {lostTogether}},
+	reflect.TypeFor[contingency.Shared]():      {"Number": {named}, "Others": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Part]():        {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
 	reflect.TypeFor[contingency.Member]():      {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}, "FineCouplings": {lostTogether}, "FineTerms": {terms}},
 	reflect.TypeFor[contingency.Piece]():       {"Buses": {buses, buses}},

@@ -140,7 +140,7 @@ func TestNoRegionTakesAFalseDocketOfLostUnits(t *testing.T) {
 	audit := func(index int, change func(D, B)) error {
 		brief, own := resend(t, briefs[index]), iv.boundaries[index+1]
 		change(brief.Docket, own)
-		recommit(brief.Docket, len(p.leader.Contingencies.Named))
+		recommit(brief.Docket, index, len(p.leader.Contingencies.Named))
 		patch, _ := check.PatchOf(standIns[index], p.leader.Skeleton(), p.leader.Contingencies, false)
 		a, err := check.OpenBrief(patch, standIns[index], own, iv.boundaries, false, brief)
 		if err != nil {
@@ -160,7 +160,7 @@ func TestNoRegionTakesAFalseDocketOfLostUnits(t *testing.T) {
 	}
 	for _, lie := range []docketLie{
 		{"", func(D, B) {}},
-		{"1 matters here", func(d D, _ B) { d.Shown = d.Shown[1:] }},
+		{"that matter here", func(d D, _ B) { withhold(d, 1) }},
 		{"capacities that pick up", func(d D, _ B) { d.Fleet = nil }},
 		{"as the dispatch has them", func(d D, _ B) { d.Fleet.Shown[1].Coarse[0]++ }},
 		{"as the dispatch has them", inFleet(func(f *contingency.Fleet) { f.Shown[1].Fine = []float64{0} })},
@@ -168,12 +168,12 @@ func TestNoRegionTakesAFalseDocketOfLostUnits(t *testing.T) {
 		{"capacities are misstated", func(d D, _ B) { d.Fleet.IslandsMW = nil }},
 		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] += 1e-7; clear(f.Shown[1].Fine) })},
 		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] = 1e300 })},
-		{"2 is misstated", func(d D, _ B) { d.Shown[1].Parts[0].Pickups[0].MW++ }},
-		{"2 is misstated", func(d D, _ B) { d.Shown[1].Parts[0].Members[0].FlowMW-- }},
-		{"wrongly skipped", func(d D, _ B) { d.Shown[0].Parts[0].Pickups[0].MW = 1e6 }},
-		{"not described", func(d D, _ B) { d.Shown[0].Parts[0].Pickups = nil }},
-		{"wrongly skipped", func(d D, _ B) { d.Shown[0].Parts[0].Pickups[0].Island = 2 }},
-		{"over its emergency rating", func(d D, _ B) { d.Shown[0].Parts[0].Members[0].FlowMW += 5000 }},
+		{"own named contingencies are hidden", func(d D, _ B) { d.Starts[0].Rest.Grade-- }},
+		{"wrongly guarded", func(d D, _ B) { entryOf(d, 1).Parts[0].Members[0].FlowMW /= 2 }},
+		{"what survives", func(d D, _ B) { entryOf(d, 1).Parts[0].Pickups[0].MW = 1e6 }},
+		{"not described", func(d D, _ B) { entryOf(d, 1).Parts[0].Pickups = nil }},
+		{"what survives", func(d D, _ B) { entryOf(d, 1).Parts[0].Pickups[0].Island = 2 }},
+		{"over its emergency rating", func(d D, _ B) { entryOf(d, 1).Parts[0].Members[0].FlowMW += 0.5 }},
 	} {
 		wantAbout(t, lie.want, audit(0, lie.change))
 	}

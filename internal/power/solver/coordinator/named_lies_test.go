@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"encoding/binary"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -23,45 +26,91 @@ func towers() []*grid.Region {
 	return data
 }
 
-// A docketLie changes what region 1 is shown, which is at first every contingency. Its parts are in numbers 3 and 5.
+// A docketLie changes a region's docket, or its boundary values.
 type docketLie struct {
 	want   string
 	change func(d *contingency.Docket, own *model.Boundary)
 }
 
+// shownIn returns the entry that has a contingency's parts, and its start.
+func shownIn(d *contingency.Docket, number int) (*contingency.Entry, *contingency.Start) {
+	for i := range d.Starts {
+		s := &d.Starts[i]
+		for at := range s.Entries {
+			if e := &s.Entries[at]; e.Number == number && len(e.Parts) > 0 {
+				return e, s
+			}
+		}
+	}
+	panic(fmt.Sprint("the docket does not show named contingency ", number))
+}
+
+func entryOf(d *contingency.Docket, number int) *contingency.Entry {
+	e, _ := shownIn(d, number)
+	return e
+}
+
+// withhold leaves an entry only its digest.
+func withhold(d *contingency.Docket, number int) {
+	e := entryOf(d, number)
+	e.Parts, e.Digest = nil, digestOfEntry(*e)
+}
+
+// besideFirst adds an entry to the list that shows named contingency 1.
+func besideFirst(d *contingency.Docket, e contingency.Entry) {
+	_, s := shownIn(d, 1)
+	s.Entries = append(s.Entries, e)
+}
+
+// docketLies are told to region 1. It has all of number 5, and shares number 3. It is shown numbers 1 and 2, which are region 2's.
 func docketLies() []docketLie {
 	type D = *contingency.Docket
 	type B = *model.Boundary
-	withhold := func(d D, number int) { d.Shown = slices.Delete(d.Shown, number-1, number) }
-	foreign := func(d D) *contingency.Part { return &d.Shown[1].Parts[0] }
+	foreign := func(d D) *contingency.Part { return &entryOf(d, 2).Parts[0] }
+	renumbered := func(number int) func(D, B) { return func(d D, _ B) { entryOf(d, 2).Number = number } }
 	return []docketLie{
-		{"not those of the pool", func(d D, _ B) { d.Entries = d.Entries[:5] }},
+		{"not those of the pool", func(d D, _ B) { d.Tops = d.Tops[:11] }},
 		{"not those of the pool", func(d D, _ B) { d.Busy = append(d.Busy, nil) }},
-		{"not those of the pool", func(d D, _ B) { d.Entries[1].Regions[0] = 4 }},
-		{"shown twice", func(d D, _ B) { d.Shown = append(d.Shown, d.Shown[0]) }},
-		{"is not the pool's", func(d D, _ B) { d.Shown[1].Number = 0 }},
-		{"is not the pool's", func(d D, _ B) { d.Shown[1].Number = 7 }},
-		{"1 matters here", func(d D, _ B) { withhold(d, 1) }},
-		{"5 matters here", func(d D, _ B) { withhold(d, 5) }},
 		{"idle buses are misstated", func(d D, _ B) { d.Busy[0] = nil }},
-		{"wrongly skipped", func(d D, _ B) { d.Entries[2].Grade-- }},
-		{"wrongly skipped", func(d D, _ B) { d.Entries[2].Fate++ }},
-		{"wrongly skipped", func(d D, _ B) { d.Entries[2].Regions = []int{0} }},
-		{"part of named contingency 5 is misstated", func(d D, _ B) { d.Shown[4].Parts[0].Members[0].FlowMW-- }},
-		{"is left out", func(d D, _ B) {
-			d.Entries[2] = contingency.Entry{}
-			withhold(d, 3)
-		}},
+
+		{"other parts of named contingency 3 are not shown", func(d D, _ B) { d.Shared = nil }},
+		{"other parts of named contingency 3 are not shown", func(d D, _ B) { d.Shared[0].Number = 4 }},
+		{"does not share named contingency 5", func(d D, _ B) { d.Shared = append(d.Shared, contingency.Shared{Number: 5}) }},
+		{"part of named contingency 3 is misstated", func(d D, _ B) { d.Shared[0].Own[0]++ }},
+		{"not described", func(d D, _ B) { slices.Reverse(d.Shared[0].Others) }},
+		{"not described", func(d D, _ B) { d.Shared[0].Others[0].Index = 0 }},
+
+		{"own named contingencies are hidden", func(d D, _ B) { d.Shared[0].Others[0].Members[0].FlowMW-- }},
+		{"own named contingencies are hidden", func(d D, _ B) { d.Starts[0].Rest.Grade-- }},
+		{"own named contingencies are hidden", func(d D, _ B) { d.Starts[0].Rest.Hash[0]++ }},
+		{"own named contingencies are hidden", func(d D, _ B) { d.Starts, d.Tops[0] = d.Starts[1:], 0 }},
+		{"own list of named contingencies is not shown", func(d D, _ B) { d.Starts = d.Starts[1:] }},
 		{"miscounted", func(_ D, own B) { own.Named.Skipped++ }},
-		{"not described", func(d D, _ B) { d.Shown[1].Parts = nil }},
-		{"not described", func(d D, _ B) { slices.Reverse(d.Shown[3].Parts) }},
+
+		{"not shown as the dispatch has it", func(d D, _ B) { d.Starts = slices.Insert(d.Starts, 0, d.Starts[0]) }},
+		{"shown twice", func(d D, _ B) { besideFirst(d, *entryOf(d, 1)) }},
+		{"two accounts", func(d D, _ B) { besideFirst(d, contingency.Entry{Number: 1, Grade: entryOf(d, 1).Grade}) }},
+		{"no named contingency 0", renumbered(0)},
+		{"no named contingency 7", renumbered(7)},
+		{"speaks for the region's part", renumbered(5)},
+		{"speaks for the region's part", func(d D, _ B) { foreign(d).Index = 0 }},
+
+		{"region 2 that matter here", func(d D, _ B) { withhold(d, 1) }},
+		{"region 3 that matter here", func(d D, _ B) { d.Tops[4+2] = math.MaxUint8 }},
+		{"region 3 that matter here", func(d D, _ B) { d.Tops[8+2] = 1 }}, // too weak for any bound, but the only one of its kind
+		{"4 has a price, but is not shown", func(_ D, own B) { renamePriced(own, 1, 4) }},
+
+		{"wrongly guarded against, or graded", func(d D, _ B) { entryOf(d, 2).Grade-- }},
+		{"wrongly guarded against, or graded", func(d D, _ B) { // which cuts off a busy bus
+			e := entryOf(d, 2)
+			e.Grade, e.Parts[0].Pieces[1].Busy = 0, true
+		}},
 		{"not described", func(d D, _ B) { foreign(d).Index = 4 }},
 		{"not described", func(d D, _ B) { foreign(d).Members = nil }},
 		{"not described", func(d D, _ B) { foreign(d).Members[0].Branch = 11 }},
 		{"not described", func(d D, _ B) { foreign(d).Members[0].Ends[1] = 2 }},
 		{"not described", func(d D, _ B) { foreign(d).Members[0].Terms[1].Bus = 2 }},
 		{"not described", func(d D, _ B) { foreign(d).Pieces[0].Buses = []int{2} }},
-		{"which is not guarded against", func(_ D, own B) { renamePriced(own, 1, 4) }},
 		{"branch 99 has a price", func(_ D, own B) { renumberLine(own, 7, 99) }},
 		{"not real or not reached", func(_ D, own B) { renamePriced(own, 1, 2) }},
 	}
@@ -85,21 +134,54 @@ func renumberLine(b *model.Boundary, from, to int) {
 	b.Binding = slices.DeleteFunc(b.Binding, func(c model.Constraint) bool { return c.Branch == from })
 }
 
-// recommit gives a docket the root and the paths of what it shows, as replicas that all lie could.
-func recommit(d *contingency.Docket, count int) {
-	leaves := make([]merkle.Hash, count)
-	place := func(s contingency.Shown) int { return min(max(s.Number, 1), count) - 1 }
-	for _, s := range slices.Backward(d.Shown) {
-		var encoded []byte
-		for i := range s.Parts {
-			encoded = wire.Append(encoded, &s.Parts[i])
-		}
-		leaves[place(s)] = merkle.Leaf(encoded)
+func digestsOfParts(parts []contingency.Part) (digests []merkle.Hash) {
+	for i := range parts {
+		digests = append(digests, merkle.Leaf(wire.Encode(&parts[i])))
 	}
-	tree := merkle.New(leaves)
-	d.Root = tree.Root()
-	for i, s := range d.Shown {
-		d.Shown[i].Path = tree.Path(place(s))
+	return digests
+}
+
+func digestOfParts(digests []merkle.Hash) merkle.Hash {
+	all := []byte("tieline/v1/named-parts")
+	for _, digest := range digests {
+		all = append(all, digest[:]...)
+	}
+	return merkle.Leaf(all)
+}
+
+func digestOfEntry(e contingency.Entry) merkle.Hash {
+	if len(e.Parts) == 0 {
+		return e.Digest
+	}
+	return digestOfParts(digestsOfParts(e.Parts))
+}
+
+// recommit gives the docket of the region at an index the roots, tops and paths of what it shows, as replicas that all lie could.
+func recommit(d *contingency.Docket, index, count int) {
+	lists, shared := make([]merkle.Hash, len(d.Tops)), make([]merkle.Hash, count)
+	for _, s := range d.Starts {
+		tail := s.Rest
+		for _, e := range slices.Backward(s.Entries) {
+			digest, link := digestOfEntry(e), binary.BigEndian.AppendUint64([]byte("tieline/v1/named-list"), uint64(e.Number))
+			link = slices.Concat(link, []byte{e.Grade}, digest[:], []byte{tail.Grade}, tail.Hash[:])
+			tail = contingency.Tail{Hash: merkle.Leaf(link), Grade: e.Grade}
+		}
+		lists[s.List], d.Tops[s.List] = merkle.Leaf(wire.Encode(&tail)), tail.Grade
+	}
+	for _, s := range d.Shared {
+		at := 0
+		for at < len(s.Others) && s.Others[at].Index < index {
+			at++
+		}
+		shared[s.Number-1] = digestOfParts(slices.Insert(digestsOfParts(s.Others), at, s.Own))
+	}
+	ofLists, ofShared := merkle.New(lists), merkle.New(shared)
+	d.Root, d.SharedRoot = ofLists.Root(), ofShared.Root()
+	for i, s := range d.Starts {
+		d.Starts[i].Path = ofLists.Path(s.List)
+	}
+	for i, s := range d.Shared {
+		d.Shared[i].Path = ofShared.Path(s.Number - 1)
 	}
 }
 
@@ -111,17 +193,12 @@ func TestNoRegionTakesAFalseDocketOfNamedContingencies(t *testing.T) {
 	for _, r := range iv.data {
 		standIns, boundaries = append(standIns, p.standIns[r.ID]), append(boundaries, *iv.boundaries[r.ID])
 	}
+	boundaries[0] = *resend(t, &boundaries[0])
+	renamePriced(&boundaries[0], 1, 2) // so that it is shown both
 	_, briefs, err := p.leader.Briefs(0, standIns, nil, boundaries, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	all := make([]contingency.Shown, len(p.leader.Contingencies.Named))
-	for _, b := range briefs {
-		for _, s := range b.Docket.Shown {
-			all[s.Number-1] = s
-		}
-	}
-	briefs[0].Docket.Shown = all
 	audit := func(want string, change func(*contingency.Brief, *model.Boundary)) {
 		brief, own := resend(t, briefs[0]), resend(t, iv.boundaries[1])
 		change(brief, own)
@@ -136,11 +213,17 @@ func TestNoRegionTakesAFalseDocketOfNamedContingencies(t *testing.T) {
 	}
 	audit("", func(*contingency.Brief, *model.Boundary) {})
 	audit("not those of the pool", func(b *contingency.Brief, _ *model.Boundary) { b.Docket = nil })
-	audit("as the dispatch has it", func(b *contingency.Brief, _ *model.Boundary) { b.Docket.Shown[1].Parts[0].Members[0].BackMW += 1e-9 })
+	for _, spoil := range []func(*contingency.Docket){
+		func(d *contingency.Docket) { entryOf(d, 1).Parts[0].Members[0].BackMW += 1e-9 },
+		func(d *contingency.Docket) { d.Shared[0].Others[0].Members[0].BackMW += 1e-9 },
+		func(d *contingency.Docket) { d.Tops[1]-- },
+	} {
+		audit("as the dispatch has it", func(b *contingency.Brief, _ *model.Boundary) { spoil(b.Docket) })
+	}
 	for _, lie := range docketLies() {
 		audit(lie.want, func(b *contingency.Brief, own *model.Boundary) {
 			lie.change(b.Docket, own)
-			recommit(b.Docket, len(all))
+			recommit(b.Docket, 0, len(p.leader.Contingencies.Named))
 		})
 	}
 }

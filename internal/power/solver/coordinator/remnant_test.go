@@ -46,17 +46,15 @@ func TestNoRegionTakesAFalseAccountOfWhatSurvivesLostUnits(t *testing.T) {
 		change func(D)
 	}{
 		{"", func(D) {}},
-		{"what survives named contingency 1 is not shown", func(d D) {
-			d.Remnants, d.Shown[0].Parts[0].Pickups[0].MW = nil, 1e7
-			d.Entries[0].Fate = 1 // which is to skip it
-		}},
+		{"what survives named contingency 1 is not shown", func(d D) { d.Remnants = nil }},
+		{"the pool does not have", func(d D) { d.Remnants[0].Without = 2 }},
 		{"capacities are misstated", func(d D) { d.Remnants[0].IslandsMW[0] = 0 }},
 		{"as the dispatch has them", func(d D) { d.Remnants[0].Shown[1].Coarse[0]++ }},
 		{"out of order", func(d D) { d.Remnants = append(d.Remnants, d.Remnants[0]) }},
 	} {
 		err := iv.auditChanged(2, func(b *contingency.Brief) {
 			c.change(b.Docket)
-			recommit(b.Docket, 1)
+			recommit(b.Docket, 1, 1)
 		})
 		wantAbout(t, c.want, err)
 	}

@@ -1,0 +1,45 @@
+package contingency
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// EachNamedPair shows every real pair of a branch and a guarded named contingency, with no bound. A tie comes with each of its ends.
+func (f *Flow) EachNamedPair(do func(regionIndex int, pair Name, beforeMW, afterMW float64)) {
+	flows := f.namedFlows()
+	for _, fault := range f.c.named.all {
+		if fault == nil || fault.fate != guarded {
+			continue
+		}
+		e := fault.at(func(k *lost) float64 { return flows[k.branch.regionIndex].on(k.Branch).mw })
+		for i, n := range flows {
+			for at, t := range n.targets {
+				if !fault.opens(t.id) {
+					mw := n.flows[at].mw
+					do(i, Name{Line: t.id, Outage: grid.NamedOutage(fault.number)}, mw, n.afterMW(at, e, mw))
+				}
+			}
+		}
+	}
+}
+
+// NamedPairsSeen makes the check of the named contingencies, and returns the flow of each pair that it looks at.
+func (a *Audit) NamedPairsSeen() (map[Name]float64, error) {
+	seen := map[Name]float64{}
+	a.budget = new(Budget(math.MaxInt))
+	see := func(pair Pair, _ float64, line, outage carried, _ float64) error {
+		seen[pair.Name] = line.mw + pair.Factor*outage.mw
+		return nil
+	}
+	for _, task := range a.named.tasks(see) {
+		if err := task(); err != nil {
+			return nil, err
+		}
+	}
+	return seen, nil
+}
+
+// NamedShown counts the contingencies of other regions that an audit works out.
+func (a *Audit) NamedShown() int { return len(a.named.shown) }

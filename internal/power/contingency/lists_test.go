@@ -1,0 +1,298 @@
+package contingency_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A lattice is a grid that is wide enough for the bounds to rule most contingencies out. It has spurs, some of which cross
+// a border, and by its seed capacitors and closed breakers. Its flows are arbitrary, since no bound rests on their balance.
+type lattice struct {
+	*rand.Rand
+	grid.Case
+	regionOf map[int]int
+	under    grid.Contingencies
+	ratesMW  map[int]float64 // by branch
+	flowsMW  map[int]float64 // local ones, likewise
+	known    map[int]*studied
+}
+
+// A studied region is kept until its lines change, as a party keeps it.
+type studied struct {
+	*interior.Network
+	inside *contingency.Inside
+}
+
+const latticeSide, blockSide = 15, 3
+
+func newLattice(seed uint64) *lattice {
+	g := &lattice{Rand: rand.New(rand.NewPCG(seed, 67)), regionOf: map[int]int{}, known: map[int]*studied{}}
+	g.BaseMVA, g.ratesMW, g.flowsMW = 100, map[int]float64{}, map[int]float64{}
+	for at := range latticeSide * latticeSide {
+		row, column := at/latticeSide, at%latticeSide
+		bus := g.addBus(1 + row/blockSide*(latticeSide/blockSide) + column/blockSide)
+		if column > 0 {
+			g.join(seed, bus-1, bus)
+		}
+		if row > 0 && (column == 0 || g.IntN(3) > 0) {
+			g.join(seed, bus-latticeSide, bus)
+		}
+	}
+	for range 90 {
+		at := 1 + g.IntN(len(g.Buses))
+		region := g.regionOf[at]
+		if g.IntN(5) == 0 {
+			region = g.regionOf[max(1, at-blockSide)]
+		}
+		g.join(seed, at, g.addBus(region))
+	}
+	for id := 1; id <= 70; id++ {
+		unit := grid.Gen{ID: id, Bus: 1 + g.IntN(len(g.Buses)), InService: true, MaxMW: math.Pow(10, 3*g.Float64())}
+		g.Gens = append(g.Gens, unit)
+	}
+	g.under.Named = g.drawContingencies()
+	return g
+}
+
+func (g *lattice) addBus(region int) (id int) {
+	id = len(g.Buses) + 1
+	g.Buses, g.regionOf[id] = append(g.Buses, grid.CaseBus{Bus: grid.Bus{ID: id, LoadMW: float64(g.IntN(3))}}), region
+	return id
+}
+
+func (g *lattice) join(seed uint64, from, to int) {
+	reactance := math.Pow(10, -2.5+2*g.Float64())
+	switch kind := g.IntN(60); {
+	case kind == 0 && seed&1 != 0:
+		reactance *= -0.1
+	case kind == 1 && seed&2 != 0:
+		reactance = 1e-12
+	}
+	line := grid.CaseBranch{ID: len(g.Branches) + 1, From: from, To: to, InService: true, ReactancePU: reactance}
+	g.Branches = append(g.Branches, line)
+}
+
+func (g *lattice) drawContingencies() (list []grid.NamedContingency) {
+	for i := range 150 {
+		var named grid.NamedContingency
+		if i%3 == 0 {
+			named.Gens = slices.Compact([]int{1 + g.IntN(len(g.Gens)), 1 + g.IntN(len(g.Gens))}[:1+i%15/12])
+		}
+		bus := 1 + g.IntN(len(g.Buses))
+		for _, b := range g.Branches {
+			meets := (b.From == bus || b.To == bus) && g.IntN(3) > 0
+			if (meets || g.IntN(4000) == 0) && (i%3 != 0 || i%12 == 0) {
+				named.Branches = append(named.Branches, b.ID)
+			}
+		}
+		if len(named.Members()) > 0 {
+			list = append(list, named)
+		}
+	}
+	return list
+}
+
+// switchSome opens and closes a few branches, which parts islands and joins them, and moves some units.
+func (g *lattice) switchSome(count int) {
+	for range count {
+		b := &g.Branches[g.IntN(len(g.Branches))]
+		b.InService = !b.InService
+		if back := &g.Branches[g.IntN(len(g.Branches))]; back != b {
+			back.InService = true
+		}
+	}
+	unit := &g.Gens[g.IntN(len(g.Gens))]
+	unit.InService, unit.MaxMW = g.IntN(4) > 0, math.Pow(10, 3*g.Float64())
+}
+
+// A snapshot is what the regions have signed, by index.
+type snapshot struct {
+	equivalents []contingency.Equivalent
+	views       []contingency.View
+	angles      []sparse.Vector
+	localMW     [][]float64
+}
+
+func (g *lattice) flowMW(line int) float64 {
+	if _, drawn := g.flowsMW[line]; !drawn || g.IntN(20) == 0 {
+		g.flowsMW[line] = 30 * g.NormFloat64()
+		if grid.IsLead(line) { // a few take power
+			g.flowsMW[line] = g.Gens[grid.GenOfLead(line)-1].MaxMW * (g.Float64() - 0.1) / 3
+		}
+	}
+	return g.flowsMW[line]
+}
+
+func (g *lattice) snapshot(t *testing.T) (s snapshot) {
+	for _, r := range g.Split(g.regionOf) {
+		r.Contingencies = g.under
+		gridtest.AddLeads(r, g.under)
+		n, err := interior.New(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e := n.Equivalent.ForScreening()
+		for i := range e.Ties { // a tie's flow is its shift, since the angles are all zero
+			e.Ties[i].ShiftMW = float64(e.Ties[i].ID*37%101 - 50)
+		}
+		if last := g.known[r.ID]; last == nil || !slices.Equal(last.Lines, n.Lines) || !last.Equivalent.ForScreening().Equal(e) {
+			g.known[r.ID] = &studied{n, contingency.NewInside(e, n.Lines, g.under, n)}
+		}
+		in, rateMW := g.known[r.ID].inside, func(id int) float64 { return g.ratesMW[id] }
+		v := contingency.View{Sheet: in.Sheet, TieRateMW: rateMW, LineRateMW: rateMW}
+		v.Network, v.FixedMW = func(grid.Contingencies) *contingency.Inside { return in }, func(id int) float64 { return g.flowsMW[id] }
+		v.Idle, v.Capacities, v.RatesMW = interior.Idle(r, n), interior.Capacities(r, n), make([]float64, len(in.Sheet))
+		for _, l := range n.Lines {
+			g.flowMW(l.ID)
+		}
+		for _, l := range in.Sheet {
+			v.LocalMW = append(v.LocalMW, g.flowsMW[l.Branch])
+		}
+		s.equivalents, s.views, s.localMW = append(s.equivalents, e), append(s.views, v), append(s.localMW, v.LocalMW)
+		s.angles = append(s.angles, sparse.Plain(make([]float64, len(e.Buses))))
+	}
+	return s
+}
+
+var noGive = contingency.Give{OverMW: func(int) float64 { return 0 }, RelaxationMW: func(int, int, float64) float64 { return 0 }}
+
+func (s snapshot) flowIn(t *testing.T, c *contingency.Screener, under grid.Contingencies) *contingency.Flow {
+	if err := c.Use(s.equivalents, s.views, under); err != nil {
+		t.Fatal(err)
+	}
+	return c.Flow(s.angles, s.localMW, noGive)
+}
+
+// rate leaves most branches far from their worst flows, and some a little over or under. It returns those flows.
+func (g *lattice) rate(s snapshot, f *contingency.Flow) (worstMW map[int]float64) {
+	worstMW, nowMW := map[int]float64{}, map[int]float64{}
+	f.EachNamedPair(func(_ int, pair contingency.Name, beforeMW, afterMW float64) {
+		worstMW[pair.Line], nowMW[pair.Line] = max(worstMW[pair.Line], math.Abs(afterMW)), math.Abs(beforeMW)
+	})
+	for _, b := range g.Branches {
+		room := 1 + 2*g.Float64()
+		if g.IntN(12) == 0 {
+			room = math.Pow(g.Float64(), 2)
+		}
+		g.ratesMW[b.ID] = max(nowMW[b.ID]+room*(worstMW[b.ID]-nowMW[b.ID]), 1e-3)
+	}
+	for _, v := range s.views {
+		for i, l := range v.Sheet {
+			v.RatesMW[i] = g.ratesMW[l.Branch]
+		}
+	}
+	return worstMW
+}
+
+// checkFindings sees that a screening gives each branch that is over its rating its worst pair.
+func (g *lattice) checkFindings(found []contingency.Finding, worstMW map[int]float64) (over int, _ error) {
+	foundMW := map[int]float64{}
+	for _, f := range found {
+		foundMW[f.Line] = max(foundMW[f.Line], f.BreachMW)
+	}
+	for line, rateMW := range g.ratesMW {
+		wantMW := max(worstMW[line]-rateMW, 0)
+		if math.Abs(foundMW[line]-wantMW) > 1e-8*(1+wantMW) {
+			return 0, fmt.Errorf("branch %d is found %g MW over, but is %g", line, foundMW[line], wantMW)
+		}
+		if wantMW > 0 {
+			over++
+		}
+	}
+	return over, nil
+}
+
+// audit returns the pairs that each region looks at, by index, and how many contingencies they are shown in all.
+func (s snapshot) audit(c *contingency.Screener, under grid.Contingencies, briefs []*contingency.Brief) (
+	seen []map[contingency.Name]float64, shown int, _ error) {
+	angles := func(region int) sparse.Vector { return s.angles[region-1] }
+	for i, b := range briefs {
+		standing := contingency.Standing{View: s.views[i], Angles: angles, BackAngles: angles, Give: noGive, Named: c.CountNamed(i)}
+		a, err := c.Skeleton().Patch(i, &s.views[i], under).Open(standing, pooltest.Copy(b))
+		if err != nil {
+			return nil, 0, err
+		}
+		pairs, err := a.NamedPairsSeen()
+		if err != nil {
+			return nil, 0, err
+		}
+		seen, shown = append(seen, pairs), shown+a.NamedShown()
+	}
+	return seen, shown, nil
+}
+
+type committed struct{ *contingency.Docket }
+
+func (d committed) Code(c *wire.Coder) { d.CodeCommitted(c) }
+
+// One replica keeps all that it can from switching to switching, and another starts afresh each time.
+func TestNoBoundHidesANamedPairWhateverAReplicaHasKept(t *testing.T) {
+	for seed := range longtest.Choose[uint64](4, 16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			g, kept, over, shown, all := newLattice(seed), new(contingency.Screener), 0, 0, 0
+			for step := range longtest.Choose(5, 40) {
+				g.switchSome(step % 4)
+				o, s, err := g.play(t, kept)
+				if err != nil {
+					t.Fatalf("step %d: %v", step, err)
+				}
+				over, shown, all = over+o, shown+s, all+len(g.known)*len(g.under.Named)
+			}
+			if over < 50 || shown > all/2 {
+				t.Errorf("only %d branches were over, or the regions were shown %d contingencies of %d", over, shown, all)
+			}
+		})
+	}
+}
+
+// play returns how many branches are over their ratings, and how many contingencies the regions are shown.
+func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown int, err error) {
+	s := g.snapshot(t)
+	truth := s.flowIn(t, new(contingency.Screener), g.under)
+	worstMW := g.rate(s, truth)
+	var dockets [][]byte
+	for _, c := range []*contingency.Screener{kept, new(contingency.Screener)} {
+		f := s.flowIn(t, c, g.under)
+		if over, err = g.checkFindings(f.Screen(), worstMW); err != nil {
+			return 0, 0, err
+		}
+		briefs, err := f.Briefs(f.Grades(), make([][]contingency.Priced, len(s.views)))
+		if err != nil {
+			return 0, 0, err
+		}
+		dockets = append(dockets, wire.Encode(committed{briefs[0].Docket}))
+		var seen []map[contingency.Name]float64
+		if seen, shown, err = s.audit(c, g.under, briefs); err != nil {
+			return 0, 0, err
+		}
+		truth.EachNamedPair(func(i int, pair contingency.Name, _, afterMW float64) {
+			const signedMW = 4e-4 // by which a pair that is not shown may be over
+			rateMW := g.ratesMW[pair.Line]
+			if rateMW > 0 && math.Abs(afterMW) > rateMW+signedMW && math.Abs(seen[i][pair]-afterMW) > 1e-6 {
+				err = fmt.Errorf("region %d sees %+v at %g MW, but it carries %g of %g", i+1, pair, seen[i][pair], afterMW, rateMW)
+			}
+		})
+		if err != nil {
+			return 0, 0, err
+		}
+	}
+	if !bytes.Equal(dockets[0], dockets[1]) {
+		return 0, 0, errors.New("the two replicas commit to different dockets")
+	}
+	return over, shown, nil
+}
