@@ -13,64 +13,119 @@ import (
 // out afresh, since its bits may not depend on what a replica has seen before. But most of a new network's cost is the near lists,
 // and those are only bounds. So a replica keeps them, widened by the most that the switching can have changed.
 //
-// Let D be the change in the Laplacian, which is zero but at a few buses. A line's shares s become s - X D s, where X is the
-// new inverse. D s moves some amount, the line's drift, among those buses. A region's sway is the most that one unit moved
-// there can spread the angles of its ports. So the line's reach into the region changes by at most drift times sway.
+// Let D be the change in the Laplacian. A line's shares s become s - X D s, where X is the new inverse. A switched branch changes all
+// the links of its region's equivalent, but D is still a sum of a few products u v', one for each such branch. Call v's the line's
+// drift, and the most that X u spreads the angles of a region's ports that region's sway. The line's reach into the region
+// then changes by at most the sum of drift times sway. Each of those falls off with the distance from its own switching.
 //
 // The old shares stay too, and with that allowance rule out most outages. Where they do not, the new ones are worked out.
 
 const (
-	staleMargin       = 1e-6 // for the rounding of both networks' shares
-	mostSwitchedBuses = 512  // beyond which it is quicker to start afresh
+	staleMargin = 1e-6 // for the rounding of both networks' shares
+	mostRank    = 256  // beyond which it is quicker to start afresh
+	// A change of a region's links is taken apart until what is left is this much of the largest, which is their rounding.
+	leastChange = 1e-11
 )
 
 // A switching is the difference between two skeletons with the same buses and pieces.
 type switching struct {
-	moved dense.Matrix // by bus: D times its old column, at the buses that D has
-	sway  []float64    // by region
+	drifts dense.Matrix // by bus: its old angle for each v
+	sways  dense.Matrix // by region, for each u
+	// What is left of D moves a line's reach into a region by at most rest times the line's old length, times the region's new width.
+	rest float64
 }
 
+// A product is one u v' of a change. Each vector has MW at some buses, which add up to nothing.
+type product struct{ u, v []Term }
+
 // switchingSince returns nil if the two differ by too much, or by a stiff edge, whose flow the shares are too coarse for.
-func (s *Skeleton) switchingSince(old *Skeleton) *switching {
+func (c *Screener) switchingSince(before *Screener) *switching {
+	s, old := c.skeleton, before.skeleton
 	if !slices.Equal(s.start, old.start) || !slices.Equal(s.piece, old.piece) {
 		return nil
 	}
 	changes := s.changesSince(old)
-	var buses []int
-	for _, e := range changes {
-		if sparse.Stiff(e.Weight) {
-			return nil
-		}
-		buses = append(buses, e.From, e.To)
-	}
-	slices.Sort(buses)
-	buses = slices.Compact(buses)
-	if len(buses) > mostSwitchedBuses {
+	if slices.ContainsFunc(changes, func(e sparse.Edge) bool { return sparse.Stiff(e.Weight) }) {
 		return nil
 	}
-	w := &switching{dense.Matrix{Cells: make([]float64, s.buses()*len(buses)), Stride: len(buses)}, make([]float64, len(s.regions))}
-	before, after, apart := old.columnsOf(buses), s.columnsOf(buses), make([]float64, s.buses())
-	moved := make([][]float64, s.buses())
-	for _, bus := range buses {
-		moved[bus] = make([]float64, s.buses())
-	}
+	var products []product
+	w, links := new(switching), make([][]sparse.Edge, len(s.regions))
 	for _, e := range changes {
-		copy(apart, before.of[e.From])
-		dense.AddScaled(apart, -1, before.of[e.To])
-		dense.AddScaled(moved[e.From], e.Weight, apart)
-		dense.AddScaled(moved[e.To], -e.Weight, apart)
-	}
-	for i, bus := range buses {
-		for at, x := range moved[bus] {
-			w.moved.Cells[at*len(buses)+i] = x
-		}
-		copy(apart, after.of[bus])
-		dense.AddScaled(apart, -1, after.of[buses[0]])
-		for j, reach := range s.reachOf(apart) {
-			w.sway[j] = max(w.sway[j], 2*float64(reach))
+		if j := s.owner(e.From); j == s.owner(e.To) {
+			links[j] = append(links[j], e)
+		} else {
+			products = append(products, product{[]Term{{e.From, 1}, {e.To, -1}}, []Term{{e.From, e.Weight}, {e.To, -e.Weight}}})
 		}
 	}
+	for j := 0; j < len(links) && len(products) <= mostRank; j++ {
+		if len(links[j]) > 0 {
+			some, rest := takeApart(links[j], s.start[j], s.start[j+1], mostRank+1-len(products))
+			products = append(products, some...)
+			w.rest += rest * float64(before.widths[j].tails[0]) * float64(c.widths[j].tails[0])
+		}
+	}
+	if len(products) > mostRank {
+		return nil
+	}
+	w.measure(products, old, s)
 	return w
+}
+
+// takeApart writes the Laplacian of some edges among a run of buses as at most so many products, by elimination with
+// full pivoting. It also returns the sum of the sizes of the entries that are left.
+func takeApart(edges []sparse.Edge, first, end, most int) (products []product, rest float64) {
+	n := end - first
+	cells := make([]float64, n*n)
+	for _, e := range edges {
+		from, to := e.From-first, e.To-first
+		cells[from*n+from], cells[to*n+to] = cells[from*n+from]+e.Weight, cells[to*n+to]+e.Weight
+		cells[from*n+to], cells[to*n+from] = cells[from*n+to]-e.Weight, cells[to*n+from]-e.Weight
+	}
+	for least := leastChange * max(dense.Largest(cells), usualMWPerRad); len(products) < most; {
+		at := 0
+		for i, x := range cells {
+			if math.Abs(x) > math.Abs(cells[at]) {
+				at = i
+			}
+		}
+		if !(math.Abs(cells[at]) > least) {
+			break
+		}
+		var p product
+		row, pivot := slices.Clone(cells[at/n*n:][:n]), cells[at]
+		for bus := range n {
+			times := cells[bus*n+at%n] / pivot
+			p.u, p.v = append(p.u, Term{first + bus, times}), append(p.v, Term{first + bus, row[bus]})
+			dense.AddScaled(cells[bus*n:][:n], -times, row)
+		}
+		products = append(products, p)
+	}
+	for _, x := range cells {
+		rest += math.Abs(x)
+	}
+	return products, rest
+}
+
+// measure finds the drifts and sways of some products.
+func (w *switching) measure(products []product, old, s *Skeleton) {
+	rank := len(products)
+	w.drifts = dense.Matrix{Cells: make([]float64, s.buses()*rank), Stride: rank}
+	w.sways = dense.Matrix{Cells: make([]float64, len(s.regions)*rank), Stride: rank}
+	dense.InRuns(rank, 4*s.factor.Size(), func(from, to int) {
+		for r := from; r < to; r++ {
+			for bus, angle := range old.along(&branch{terms: products[r].v, mwPerRad: 1}) {
+				w.drifts.Cells[bus*rank+r] = angle
+			}
+			angles := s.along(&branch{terms: products[r].u, mwPerRad: 1})
+			for j, ports := range s.ports {
+				low, high := math.Inf(1), math.Inf(-1)
+				for _, bus := range ports {
+					low, high = min(low, angles[bus]), max(high, angles[bus])
+				}
+				w.sways.Cells[j*rank+r] = max(high-low, 0)
+			}
+		}
+	})
 }
 
 // changesSince lists the edges that take an old skeleton with the same buses to s.
@@ -105,16 +160,26 @@ func (s *Skeleton) changesSince(old *Skeleton) (changes []sparse.Edge) {
 	return slices.DeleteFunc(changes, func(e sparse.Edge) bool { return e.Weight == 0 })
 }
 
-// driftOf takes a branch's terms. It uses the memory of moved.
-func (w *switching) driftOf(terms []Term, moved []float64) (drift float64) {
-	clear(moved)
+// driftsOf sets those of a branch with some terms.
+func (w *switching) driftsOf(terms []Term, drifts []float64) {
+	const rounding = 1 + 1e-3
+	clear(drifts)
 	for _, t := range terms {
-		dense.AddScaled(moved, t.MWPerRad, w.moved.Row(t.Bus, 0, len(moved)))
+		dense.AddScaled(drifts, t.MWPerRad, w.drifts.Row(t.Bus, 0, len(drifts)))
 	}
-	for _, x := range moved {
-		drift += math.Abs(x) / 2
+	for r, drift := range drifts {
+		drifts[r] = math.Abs(drift) * rounding
 	}
-	return drift
+}
+
+// An heir is a screener while it takes up the near lists that it had before a switching.
+type heir struct {
+	*Screener
+	*switching
+	changed []bool  // by region: it is taken off every list, and its cap of 0 has it looked at again
+	swaying [][]int // for each product, the regions by their sways times their caps, the greatest first
+	capMW   float64 // the greatest
+	widest  float64 // of the regions' widths
 }
 
 // inherit gives a screener that has just taken up a new skeleton the near lists that it had before.
@@ -127,47 +192,64 @@ func (c *Screener) inherit(before *Screener) {
 			p.begun = old.begun
 		}
 	}
-	w := s.switchingSince(before.skeleton)
-	if w == nil {
+	h := &heir{Screener: c, switching: c.switchingSince(before), changed: make([]bool, len(s.regions))}
+	if h.switching == nil {
 		return
 	}
-	changed := make([]bool, len(s.regions)) // it is taken off every list, and its cap of 0 has it looked at again
-	for j := range changed {
-		changed[j] = !slices.Equal(s.ports[j], before.skeleton.ports[j]) || s.straddles(j)
-		if !changed[j] {
+	for j := range h.changed {
+		h.changed[j] = !slices.Equal(s.ports[j], before.skeleton.ports[j]) || s.straddles(j)
+		if !h.changed[j] {
 			c.capsMW[j] = before.capsMW[j]
 		}
+		h.capMW, h.widest = max(h.capMW, float64(c.capsMW[j])), max(h.widest, float64(c.widths[j].tails[0]))
 	}
-	swaying := slices.Clone(c.everywhere)
-	slices.SortFunc(swaying, func(i, j int) int { return cmp.Compare(w.sway[j]*float64(c.capsMW[j]), w.sway[i]*float64(c.capsMW[i])) })
-	marginMW := staleMargin * float64(slices.Max(c.capsMW))
+	for r := range h.sways.Stride {
+		order := slices.Clone(c.everywhere)
+		slices.SortFunc(order, func(i, j int) int { return cmp.Compare(h.swayMW(j, r), h.swayMW(i, r)) })
+		h.swaying = append(h.swaying, order)
+	}
 	spread(len(c.runs), func(n int) {
-		run, moved := c.runs[n], make([]float64, w.moved.Stride)
+		run, drifts := c.runs[n], make([]float64, h.drifts.Stride)
 		p, old := c.patches[run.regionIndex], before.patches[run.regionIndex]
 		for i := run.from; i < min(run.to, len(old.watches)); i++ {
 			line, now, was := &p.branches[i], &p.watches[i], &old.watches[i]
 			if now.tails == nil || was.tails == nil || line.stiffTerms || !slices.Equal(line.terms, old.branches[i].terms) {
 				continue
 			}
-			drift := w.driftOf(line.terms, moved) * (1 + 1e-3)
-			if !within(math.MaxFloat32, drift) {
-				continue
-			}
-			now.near, now.quietMW = slices.DeleteFunc(was.near, func(n nearRegion) bool { return changed[n.index] }), was.quietMW
-			now.shares = was.shares
-			for k := range now.near {
-				n := &now.near[k]
-				change := float32(drift*w.sway[n.index] + staleMargin)
-				n.reach, n.stale, n.seen = (n.reach+change)*(1+1e-6), (n.stale+change)*(1+1e-6), sighting{}
-			}
-			if far := slices.IndexFunc(swaying, func(j int) bool { return now.find(j) == nil }); far >= 0 {
-				now.quietMW += drift*w.sway[swaying[far]]*float64(c.capsMW[swaying[far]]) + marginMW
-			}
-			if !within(math.MaxFloat64, now.quietMW) { // a cap may be infinite, and a list with a bound of NaN would never be extended
-				now.near, now.quietMW = nil, math.Inf(1)
+			h.driftsOf(line.terms, drifts)
+			if within(math.MaxFloat32, drifts...) {
+				h.widen(now, was, drifts)
 			}
 		}
 	})
+}
+
+func (h *heir) swayMW(regionIndex, r int) float64 {
+	return h.sways.Cells[regionIndex*h.sways.Stride+r] * float64(h.capsMW[regionIndex])
+}
+
+// widen gives a branch's watch its old list.
+func (h *heir) widen(now, was *watch, drifts []float64) {
+	now.near = slices.DeleteFunc(was.near, func(n nearRegion) bool { return h.changed[n.index] })
+	margin := staleMargin + h.rest*float64(was.tails[0])*h.widest
+	now.shares, now.quietMW = was.shares, was.quietMW+margin*h.capMW
+	for k := range now.near {
+		n := &now.near[k]
+		change := float32(dense.Dot(drifts, h.sways.Row(int(n.index), 0, len(drifts))) + margin)
+		n.reach, n.stale, n.seen = (n.reach+change)*(1+1e-6), (n.stale+change)*(1+1e-6), sighting{}
+	}
+	const slight = 1e-3 // of the list's bound: it is not worth asking whether the region is near
+	for r, order := range h.swaying {
+		for _, j := range order {
+			if mw := drifts[r] * h.swayMW(j, r); mw <= slight*was.quietMW || now.find(j) == nil {
+				now.quietMW += mw
+				break
+			}
+		}
+	}
+	if !within(math.MaxFloat64, now.quietMW) { // a cap may be infinite, and a list with a bound of NaN would never be extended
+		now.near, now.quietMW = nil, math.Inf(1)
+	}
 }
 
 // straddles reports whether the ports of the region at an index lie in several pieces. A reach into it then depends
