@@ -24,6 +24,7 @@ Leads are numbered from 2³², because a RAW file's generators use nine digits, 
 | **The replicas make that solve, and each region checks that its own buses balance** | Chosen. An agent is shown its own angles and its neighbours'. Replicas that all lie gain a part in 10⁹ of the capacity at each bus. Each unit's own column lasts as long as the network. |
 
 Every branch is screened against every such contingency, and every region is shown them all. So their members are bounded at 1,024, which is 0.7 GB in a replica of 88,000 branches.
+[A later bound](long-lists.md#lost-units) ended that.
 
 ## Who checks each field
 

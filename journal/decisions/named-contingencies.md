@@ -15,6 +15,7 @@ The price is that a pair inside a region is found by the replicas, so its lines 
 
 At the seal, a region is shown the contingencies in which it has a part, those that its priced pairs name, and those that the briefs' usual bound cannot rule out. The rest cost it about four bytes each.
 A contingency in n regions is graded at n times its strongest part, so that each part can be ruled out alone.
+[Lists by region](long-lists.md#the-docket) have since replaced those four bytes, and the fields `Entries` and `Shown` below.
 
 **Breakers.** The parts are combined in doubles. A breaker of 10⁻⁸ p.u. leaves eight digits, which is enough. One that is 10¹⁰ times stiffer than the ways round it is counted as unchecked.
 A single breaker's loss has fine parts throughout, and these could too.

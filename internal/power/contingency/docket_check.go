@@ -61,7 +61,8 @@ func (n *namedAudit) takeOwn(own numberedPart) error {
 func (n *namedAudit) takeShown(e *Entry) (err error) {
 	c := e.filed
 	if !n.filedAlready(e) {
-		if c, err = n.workOut(e.Number, e.Parts, n.fleetFor(e.Number)); err != nil {
+		c, err = n.workOut(e.Number, e.Parts, n.fleetFor(e.Number))
+		if err != nil {
 			return err
 		}
 	}

@@ -201,13 +201,9 @@ func (n *namedAudit) strongestUnknown() (grades []Grade, hasKind [kinds]bool) {
 // checkShowsEnough sees that the bounds rule out all that the docket does not show.
 func (n *namedAudit) checkShowsEnough(feared []float64) error {
 	grades, hasKind := n.strongestUnknown()
-	boundsMW, regions := make([]float32, len(grades)), len(feared)
-	for list, g := range grades {
-		if g > 0 && g != unbounded {
-			boundsMW[list] = topOf(boundMW(g))
-		}
-	}
-	feared = slices.Concat(feared, n.exposure.unitFears(&n.View, n.carried, n.Give, n.fleet, boundsMW[regions:], signedMargin))
+	regions := len(feared)
+	ofUnits := n.exposure.unitFears(&n.View, n.carried, n.Give, n.fleet, finiteBoundsMW(grades[regions:]), signedMargin)
+	feared = slices.Concat(feared, ofUnits)
 	for list, g := range grades {
 		// The bounds pass over a line that nothing moves. Any one contingency holds that to its emergency rating.
 		noneShown := g > 0 && !hasKind[list/regions]
@@ -222,6 +218,17 @@ func (n *namedAudit) checkShowsEnough(feared []float64) error {
 		}
 	}
 	return nil
+}
+
+// finiteBoundsMW has 0 for a grade that no bound is asked to rule out.
+func finiteBoundsMW(grades []Grade) []float32 {
+	mw := make([]float32, len(grades))
+	for i, g := range grades {
+		if g > 0 && g != unbounded {
+			mw[i] = topOf(boundMW(g))
+		}
+	}
+	return mw
 }
 
 // top is the highest grade that the bound for lost branches must rule out. d may be nil.

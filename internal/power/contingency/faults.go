@@ -88,7 +88,8 @@ func (c *Screener) findFaults() {
 			hubs = append(hubs, i)
 		}
 	}
-	if n.solved = fleet; len(hubs) > 0 {
+	n.solved = fleet
+	if len(hubs) > 0 {
 		c.findLevels(hubs)
 	}
 	clear(n.all)

@@ -228,6 +228,16 @@ func TestNoRegionTakesAFalseDocketOfNamedContingencies(t *testing.T) {
 	}
 }
 
+func TestASkippedNamedContingencyHasNoPrice(t *testing.T) {
+	data := towers()
+	for _, r := range data { // number 7 cuts off region 1's spur
+		r.Contingencies.Named = append(slices.Clip(r.Contingencies.Named), grid.NamedContingency{Branches: []int{7, 8, 9}})
+	}
+	iv := newTestPool().solve(t, data)
+	renamePriced(iv.boundaries[1], 1, 7)
+	wantAbout(t, "7, which is not guarded against", iv.auditChanged(1, func(*contingency.Brief) {}))
+}
+
 func TestARegionGivesOneAccountOfWhatNamedContingenciesNeed(t *testing.T) {
 	p := newTestPool()
 	iv := p.solve(t, towers())
