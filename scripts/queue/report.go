@@ -96,8 +96,10 @@ func describeRun(j *job, o outcome) string {
 	return fmt.Sprintf("%s (%.0f s, %.0f s of processor time%s)", j.title(), o.took.Seconds(), o.processor.Seconds(), withheld)
 }
 
+var passedPackage = regexp.MustCompile(`(?m)^(ok  |\?   )\t.*\n`)
+
 func describe(j *job, o outcome) string {
-	output := o.output
+	output := passedPackage.ReplaceAllString(o.output, "")
 	if j.tests != nil {
 		output = withoutPasses(output)
 	}

@@ -149,7 +149,7 @@ func raceJobs(prog program, tests []string) ([]*job, error) {
 func clockJobs(prog program, tests []string) []*job {
 	b, cores := batch{step: "clock", rank: ordinary, long: "1", size: 30}, 4
 	if manyProcesses.MatchString(prog.dir) {
-		b.rank, cores = lengthy, 8
+		b.rank, b.size, cores = lengthy, 10, 8
 	}
 	jobs := b.deal(prog, tests)
 	for _, j := range jobs {
