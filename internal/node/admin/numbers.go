@@ -51,7 +51,7 @@ func checkDirections(now, next *pool.Roster) error {
 	for _, m := range next.Agents {
 		for _, f := range equipmentIn(m) {
 			was := ends[number{f.Kind, f.ID}]
-			if was[1] == 0 || f.At[1] == 0 || grid.IsEquivalent(f.ID) { // a line's ends are not public
+			if f.At[1] == 0 || grid.IsEquivalent(f.ID) { // a line's ends are not public
 				continue
 			}
 			if was[0] == f.At[1] || was[1] == f.At[0] {

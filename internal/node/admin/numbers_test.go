@@ -40,9 +40,10 @@ func TestOtherEquipmentIsEnrolledOnlyWithARegister(t *testing.T) {
 func TestANewcomerTakesNoNumberThatThePoolHasHad(t *testing.T) {
 	p := pooltest.New(4, 2)
 	m := &pool.Member{Party: pool.Agent(9), Territory: pool.Territory{Buses: []int{900}, Ties: p.Pool.Newest().Agents[0].Territory.Ties}}
-	must(0, checkNewcomersNumbers(p.Pool, m))
+	next := &pool.Roster{Agents: []*pool.Member{m}}
+	must(0, checkNumbersAreKept(p.Pool, next))
 	m.Territory.Gens, m.Territory.GenBuses = p.Pool.Newest().Agents[0].Territory.Gens[:1], []int{900}
-	pooltest.WantError(t, checkNewcomersNumbers(p.Pool, m), "a number that another region has had")
+	pooltest.WantError(t, checkNumbersAreKept(p.Pool, next), "a number that another region has had")
 }
 
 // Plans, loss points and uneven angle limits go by a tie's direction too, so no new sign on an interface makes it safe.
@@ -63,6 +64,18 @@ func TestNoTieIsTurnedRound(t *testing.T) {
 		a.Settings.Market = mapped(-tie.Branch)
 		pooltest.WantError(t, checks.checkSlips(p.Pool, a, now.Settings.Opening(10)), "would turn branch 2 round")
 	}
+}
+
+func TestATieIsNotTurnedRoundAsOneOfItsEndsMoves(t *testing.T) {
+	with := func(branch, from, to int) *pool.Roster {
+		land := pool.Territory{Lines: []int{1}, Ties: []pool.Tie{{Branch: branch, From: from, To: to}}}
+		return &pool.Roster{Agents: []*pool.Member{{Party: pool.Agent(1), Territory: land}}}
+	}
+	must(0, checkDirections(with(7, 1, 2), with(7, 1, 3)))
+	pooltest.WantError(t, checkDirections(with(7, 1, 2), with(7, 3, 1)), "would turn branch 7 round")
+	pooltest.WantError(t, checkDirections(with(7, 1, 2), with(7, 2, 3)), "would turn branch 7 round")
+	// Another model of the outside numbers its equivalents anew.
+	must(0, checkDirections(with(grid.FirstEquivalent, 1, 2), with(grid.FirstEquivalent, 2, 3)))
 }
 
 // turning enrols both ends of one of the first region's ties with that the other way round.
