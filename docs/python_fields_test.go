@@ -94,6 +94,12 @@ func withCutsAndRulings() []*pooltest.Pool {
 	}, 1)
 
 	cut := pooltest.New(4, 2)
+	later := cut.Regions[2] // a later model, whose enrolment lists its link from the outside
+	link := grid.CaseLink{ID: 1, From: 901, To: later.Buses[0].ID, InService: true, MaxMW: 100}
+	later.OutsideLinks = []grid.OutsideLink{{Link: link.Between(11, 3), ScheduledMW: 8, Ends: [2]grid.OutsideEnd{
+		{Network: 11}, {Shares: []grid.Gateway{{Bus: link.To, Share: 1}}},
+	}}}
+	later.Register.Edition, later.Buses[0].ShuntMW = "later", -8
 	cut.EnrolStandIn(3)
 	cut.SaveAltered(cutRegion3(cut), 3)
 	return []*pooltest.Pool{ruled, gateways, cut}

@@ -23,6 +23,20 @@ They have up to four files, with and without dispatches between, and retirements
 | A unit that moves? | Its set point moves with it | Only the sum of capacities at a bus is signed, so the unit takes its enrolled capacity along. |
 | A stand-in of format 3 or 4? | Every figure counts as an input | To undispatch it would open nothing, but would lose its outages. |
 
+## The bytes
+
+These are sums over the 40 regions of goc10000-40, which have 12,640 lines. Without inputs, the part of their stand-ins that is sent in every interval takes 152 kB.
+It was measured on enrolled stand-ins, before the transport's packing. The feed gives every branch's status and both its ratings.
+
+| inputs | bytes added |
+| --- | --- |
+| none | 2 for each region, with the cost of awards |
+| that feed, all listed as in the trial | 165 kB |
+| that feed, with bits | 18 kB, most of it for ties, which are listed |
+| the same in a pool with no contingencies, whose stand-ins have no emergency ratings to repeat | 93 kB, or 7 bytes a line |
+
+To record that feed takes an agent 0.1 ms.
+
 ## Links from the outside
 
 The refit now takes the enrolled file's list of links, and moves the buses' injections itself. Before, it stated 0 for a retired link and let a ruling move the power, so it needed a flag to tell that 0 from the region's own, and could not move a link.

@@ -5,6 +5,7 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
@@ -127,6 +128,8 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Curtailed = make(model.Curtailments, 1) }), "not the result that it signed")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Exchanges = nil }), "at region 2")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Inputs = 2 }), draft), "yet to come")
+	foreignOutage := func(res *signed.Result) { res.StandIn.Given.Rest.Outages = []grid.Outage{{Branch: 1}} }
+	pooltest.WantError(t, check(inRegion2(foreignOutage), draft), "inputs for branches")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
 	pooltest.WantError(t, check(func(res *signed.Result) { res.Boundary.RelaxationMW = 1e-3 }, draft), "give way")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Outputs.LoadMW++ }), draft), "less its load")
