@@ -18,7 +18,7 @@ They have up to four files, with and without dispatches between, and retirements
 | When do inputs date from? | The interval that last covered the region | A branch gets a new `inputs_from` only once it has been away, so after any bid that had it. To sign each input's own interval would have changed stored bids. |
 | An input for a retired branch? | It stays in the stand-in, and waits | Otherwise an undone retirement would depend on whether a dispatch came between. A report may list only its own branches, so the list stays within its bound. |
 | An input that the file cannot take? | It waits, and the rest count | To undispatch the region would lose its set points, and all its other outages too. |
-| A result that cannot be held? | The region is undispatched, and its set points become starts | Before, every interval was refused. Auditors reach the same verdict, so a leader has no say. It costs them one more opening of the stand-in, in that one interval. |
+| A result that cannot be held? | The region is undispatched, and its set points become starts | Before, every interval was refused. Auditors reach the same verdict, so a leader has no say. Only a verdict of undispatched costs them the study of a second network. |
 | An amendment with no new file? | The signed network stays | To rebase always is simpler, but loses an edit of `region.json` that no enrolment has. |
 | A unit that moves? | Its set point moves with it | Only the sum of capacities at a bus is signed, so the unit takes its enrolled capacity along. |
 | A stand-in of format 3 or 4? | Every figure counts as an input | To undispatch it would open nothing, but would lose its outages. |

@@ -147,6 +147,11 @@ func sameOutside(was, is *pool.Member) bool {
 // Refit returns the part and the stand-in of an absent region that Needs a basis. kept is its part
 // of the last dispatch, or has just its number. The caller must have compared the digest of the signed stand-in.
 func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
+	return g.refit(kept, b, interior.CheckHoldable)
+}
+
+// refit takes the check that says whether a signed stand-in can be held once it is refitted.
+func (g *Holding) refit(kept Part, b *Basis, checkHoldable func(*model.Frozen) error) (Part, *model.Frozen, error) {
 	b, err := b.withPastRead()
 	if err != nil {
 		return kept, nil, err
@@ -168,7 +173,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 			return part, f, err
 		}
 		// Nobody has tried these inputs on this file. If the two cannot be held, that must stop no interval.
-		if err == nil && part.Outputs.Validate() == nil && interior.CheckHoldable(f) == nil {
+		if err == nil && part.Outputs.Validate() == nil && checkHoldable(f) == nil {
 			return part, f, nil
 		}
 	}

@@ -93,6 +93,10 @@ func TestARegionWhoseInputsCannotBeHeldOnItsNewFileIsUndispatchedAndKeepsItsStar
 	}
 	part.Covered = was.Covered
 	pooltest.WantError(t, open(g, held, part), notAsSigned)
+
+	part, standIn, _ := g.RefitUnchecked(was, held.Basis)
+	held.StandIn = *standIn
+	pooltest.WantError(t, open(g, held, part), "far too much reactance")
 }
 
 func TestAStandInFromBeforeFormat5IsHeldAsSignedWhateverItsNewFileSays(t *testing.T) {
