@@ -94,3 +94,11 @@ func TestTheBaseCaseIsNeverShownAsWhatWasBid(t *testing.T) {
 		t.Errorf("it shows the loads %+v without a word", d.Buses)
 	}
 }
+
+func TestAHeldUnitIsShownAtTheBusWhereItIsPaid(t *testing.T) {
+	f, s := newFixture(t), &State{Data: &grid.Region{Gens: []grid.Gen{{ID: 1, Bus: 1}, {ID: 2, Bus: 1}}}}
+	s.Territory.Gens, s.Territory.GenBuses = []int{1}, []int{2}
+	if units := detail(f.Store, s, time.Now()).Generators; units[0].Bus != 2 || units[1].Bus != 1 {
+		t.Errorf("its units are %+v", units)
+	}
+}
