@@ -18,10 +18,24 @@ They have up to four files, with and without dispatches between, and retirements
 | When do inputs date from? | The interval that last covered the region | A branch gets a new `inputs_from` only once it has been away, so after any bid that had it. To sign each input's own interval would have changed stored bids. |
 | An input for a retired branch? | It stays in the stand-in, and waits | Otherwise an undone retirement would depend on whether a dispatch came between. A report may list only its own branches, so the list stays within its bound. |
 | An input that the file cannot take? | It waits, and the rest count | To undispatch the region would lose its set points, and all its other outages too. |
-| A result that cannot be held? | The region is undispatched, and its set points become starts | Before, every interval was refused. Auditors reach the same verdict, so a leader has no say. It costs them one more opening of the stand-in, in that one interval. |
+| A result that cannot be held? | The region is undispatched, and its set points become starts | Before, every interval was refused. Auditors reach the same verdict, so a leader has no say. Only a verdict of undispatched costs them the study of a second network. |
 | An amendment with no new file? | The signed network stays | To rebase always is simpler, but loses an edit of `region.json` that no enrolment has. |
 | A unit that moves? | Its set point moves with it | Only the sum of capacities at a bus is signed, so the unit takes its enrolled capacity along. |
 | A stand-in of format 3 or 4? | Every figure counts as an input | To undispatch it would open nothing, but would lose its outages. |
+
+## The bytes
+
+These are sums over the 40 regions of goc10000-40, which have 12,640 lines. Without inputs, the part of their stand-ins that is sent in every interval takes 152 kB.
+It was measured on enrolled stand-ins, before the transport's packing. The feed gives every branch's status and both its ratings.
+
+| inputs | bytes added |
+| --- | --- |
+| none | 2 for each region, with the cost of awards |
+| that feed, all listed as in the trial | 165 kB |
+| that feed, with bits | 18 kB, most of it for ties, which are listed |
+| the same in a pool with no contingencies, whose stand-ins have no emergency ratings to repeat | 93 kB, or 7 bytes a line |
+
+To record that feed takes an agent 0.1 ms.
 
 ## Links from the outside
 
