@@ -41,6 +41,21 @@ The auditors are shown the old part and the old bytes. So no live rule reads an 
 
 **The dry run is the conversion without its writes.** Both make one `Plan`, so the conversion has no question that the dry run did not ask.
 
+### How long it takes
+
+`scripts/check-upgrade --format 4 timed` ran once: 70,000 buses in 40 regions with the whole market, no plans, and one region that does not convert.
+All 43 parties shared 11 cores of a machine whose load was over 110, so these are upper bounds.
+
+| | seconds, for the slowest party | for all, four at a time |
+| --- | --- | --- |
+| dry run | 7.6 | 13 |
+| propose; consent; amend | 4.0; 4.2; 1.6 | 43 |
+| converting a replica; an agent | 2.6; 13.5 | 34 |
+| **from the stop until every party is ready** | | **56** |
+
+The next interval took 106 s. It waited the patience of 30 s for the absent region, and then made a cold central solve, which had taken the old program 46 s in its first interval.
+The switch is 7.5 MB. At 300 buses, the outside rig's `upgrade` from format 2 stopped the pool for 3.5 s, and missed no interval.
+
 ## What it leaves
 
 - The program is no smaller. The live packages lost 1,130 lines, and `past` and `upgrade` gained 1,200. The tests lost 1,360.
