@@ -128,3 +128,16 @@ The README's command has tests with deadlines, so it runs in the quiet stage. Th
 | `-150rounds`, and under ADMM | 387, 346 | 490, 495 |
 
 A second run, a few commits later, gave 58 s and 98 MB for `-congested`, and 177 s and 257 MB for `-faults`. So time varies by a third, and bytes under faults by a tenth.
+
+**Measured in parts,** on three cores that other jobs shared. The whole was not timed before this was written.
+
+| part | processor s | on the wall |
+| --- | --- | --- |
+| `readme`, with the code compiled but not its tests | 1,055 | the quiet job took 236 s |
+| The 26 small drills, one at a time, and their judges | 961 | the longest took 83 s |
+| `lab/live`, and with the race detector | 275, 358 | 250 s, 324 s |
+| `lab/drill`, likewise | 262, 497 | 253 s, 648 s, so it is now cut into jobs of ten tests |
+| `judge`, `model`, `release` | 492, 485, 831 | |
+| The long tests of `client` and 11 packages of `node`, stopped for 5 s in every 10 | 213 | all 84 jobs passed |
+
+The first run of `readme` found a test that failed by chance, as it did at e9d505af: the size of retired rosters included the runtime's own threads.
