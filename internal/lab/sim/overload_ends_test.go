@@ -1,6 +1,14 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
 
 // Four such jobs outlast the deadline, so no design could save intervals 2 and 3.
 func TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself(t *testing.T) {
@@ -23,6 +31,25 @@ func TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself(t *testing.T) {
 			for _, mend := range mends {
 				mend()
 			}
+		}
+	}
+}
+
+// On these lines a cold start's rounds outlast the deadline, and a warm interval's do not.
+func TestAPoolWhoseColdStartOutlastsItsDeadlineGoesOnWhereItLeftOff(t *testing.T) {
+	t.Parallel()
+	if pooltest.Method() == pool.ADMM {
+		t.Skip("plain rounds outlast this deadline even when warm")
+	}
+	s := Calm(1)
+	s.Intervals, s.Latency, s.Settings.DeadlineMs = 6, 110*time.Millisecond, 4000
+	w := must(synth.Generate(synth.Options{Buses: 280, Regions: s.Regions, Intervals: 6, Seed: 1}))
+	s.Data = func(n uint64) []*grid.Region { return w.Regions(min(int(n), 6)) }
+	r := play(t, s, keepsPrivacy)
+	for n := uint64(1); n <= s.Intervals; n++ {
+		it := r.Intervals[n]
+		if saved := it.Outcome.Saved(); saved && n == 1 || !saved && n >= 4 {
+			t.Errorf("interval %d is saved: %t, after %d rounds", n, saved, it.Rounds)
 		}
 	}
 }

@@ -284,3 +284,31 @@ func TestThePromisedDeadlineFitsRegionsWithLargeMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastRoundsCostNoCentralSolveThatThePoolHadRoomFor(t *testing.T) {
+	postponed := 0
+	for _, buses := range []int{9000, 25_000, 70_000, 100_000} {
+		for deadline := 10 * time.Second; deadline <= 5*time.Minute; deadline += time.Second {
+			r := withBuses(buses)
+			r.Settings.DeadlineMs = deadline.Milliseconds()
+			timing := limits.TimingOf(r)
+			solvesFrom := func(age time.Duration) (solves int) {
+				first := age + 4*answerOf(timing) + timing.LongestSolve()
+				for end := first; end+limits.Margin <= timing.GiveUp; end += 2*answerOf(timing) + timing.LongestSolve() {
+					solves++
+				}
+				return solves
+			}
+			last := timing.LastRounds()
+			if last <= timing.Hurry {
+				continue
+			}
+			if postponed++; timing.Fits() || last >= timing.GiveUp || solvesFrom(last) != solvesFrom(timing.Hurry) {
+				t.Errorf("%d buses, %v: it hurries at %v, and the rounds go on until %v", buses, deadline, timing.Hurry, last)
+			}
+		}
+	}
+	if postponed == 0 {
+		t.Error("no pool's rounds may go on")
+	}
+}

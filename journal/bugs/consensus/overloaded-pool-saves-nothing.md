@@ -16,6 +16,8 @@ A leader's share also [grows with the pool's lag](../../decisions/lag.md), since
 With that, 400 agents and 9,000 buses on one core still had their cold interval refused, with a notice after 57 s. A round took 7 s there, and the central solve 16.
 We did not see such a pool to its recovery.
 
+A refused interval's rounds are [no longer begun again](../../decisions/after-a-refusal.md), so a pool that can save a warm interval comes to save one.
+
 **Test.** `TestAPoolWhoseAgentsAreAllSlowSavesItsInterval` and `TestHandshakesAtAStarvedServerDoNotAllTimeOutTogether`. `TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself` has jobs of half a deadline, and needed no fix. `TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo` plays slow replicas in the simulator.
 
 `TestAgentsThatNeedASeventhOfTheirProcessorKeepUp` is expected to fail. Seven simulated agents share a processor that needs 40 ms a message, so a calm interval's 70 messages take 2.8 s of 20.
