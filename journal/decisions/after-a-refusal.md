@@ -53,3 +53,15 @@ An agent that keeps the rounds from settling passes five steps, and the pool the
 All else that hurrying means still begins at 20 s: there are no more second chances, and a leader hands over after its last call.
 
 **The cost.** The sum's solve is that of four cores. On eight a second one might have fitted from 20 s, and cannot from 33. It takes slow rounds and a fault in one interval to feel that.
+
+## On real processes
+
+Each was played once, on eight cores that other work was using too. The load varied, so the seconds are only a guide.
+
+| drill | before | after |
+| --- | --- | --- |
+| goc10000 in 400, period and deadline of 4 s | 8 of 8 refused | The first was refused, and the other seven saved, in 1.2 to 1.8 s. |
+| the same, with the machine about three times as loaded | not played | Only the third was saved. Warm intervals then did not fit either. |
+| ACTIVSg70k in 400 on thin lines, deadline of 60 s | 2 of 2 refused, each after the regions had disclosed their data | All four were saved, with no central solve. The cold one took 42 s, and its last update left at 33.3, so it had no time to spare. |
+
+The last row has [the later trials](later-trials.md) too, which leave the witnesses' cores to the rounds. We did not take the two apart.

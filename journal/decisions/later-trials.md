@@ -25,6 +25,9 @@ So before the last call an ordinary round's trial changed nothing that a later o
 | **Start the trial half a second before a clock would need it.** | Chosen. It also replaces the wait that pools of over 500 agents had. |
 | No trials of ordinary rounds. | Not built. A pool whose every job takes 5 s would lose its leaders at the end of each share. |
 
+The chosen option has not been timed by itself, or on a quiet machine. On eight overloaded cores, a traced drill of ACTIVSg70k in 400 regions started 2 trials in four intervals.
+In its two calm ones the leader used 5.7 and 4.0 s of processor time, and each witness 4.4 and 3.1.
+
 ## The sum of the time limits
 
 - **A liar gains nothing.** It could always choose when a trial begins, by when it says that it is at work. Its bound is still its share, four jobs and one audit.

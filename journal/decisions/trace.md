@@ -14,6 +14,20 @@ A drill's record shows frames as the proxy sees them. It cannot tell computing f
 | It panicked if its file would not open, and grew without end. | An operator may leave it on. | It stops with a warning, at 1 GiB or a failed write. No party waits for its disk. |
 | Python with NumPy, and a second copy of the format. | The benchmarks need no NumPy. | Go, with the same type that writes the records. |
 
+## What it costs
+
+goc10000 in 400 regions played eight intervals on thin lines, three times each way, in turn. The machine was overloaded by other work, so its seconds say nothing, and processor time is noisy.
+
+| processor seconds | without | with | of the medians |
+| --- | --- | --- | --- |
+| 400 agents | 54.1, 55.8, 60.1 | 64.9, 75.0, 61.5 | 16% more |
+| three replicas | 38.7, 39.5, 42.4 | 42.9, 50.1, 40.8 | 9% more |
+
+A profile of one traced drill gives less: 4.8% of all its samples, with the proxy and the start. That is 1.5% for reading `/proc/stat`, 1.1 for encoding and writing, 1.1 for `getrusage`, and 1.0 for asking TCP what it has repeated.
+The first two are off the parties' loops. So take the cost as 5 to 16%, and time an interval against its target without a trace. We have not measured it on a quiet machine.
+
+Those eight intervals left 18 MB at a replica, 0.16 MB at an agent and 102 MB in all. Leaving out the steps that do nothing saved a seventh of that, and no processor time that we could see.
+
 ## Options that lost
 
 | option | why |

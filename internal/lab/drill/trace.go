@@ -13,7 +13,7 @@ func (o Options) traceDir() string {
 	if !o.Trace {
 		return ""
 	}
-	return filepath.Join(o.Out, "traced")
+	return filepath.Join(o.Out, "traces", "local") // a folder names its machine
 }
 
 // openTrace starts the trace of the drill's client. Parties add to their traces, so it first removes those of any earlier run.
