@@ -56,12 +56,12 @@ All else that hurrying means still begins at 20 s: there are no more second chan
 
 ## On real processes
 
-Each was played once, on eight cores that other work was using too. The load varied, so the seconds are only a guide.
+These were played on eight cores that other work was using too. The load varied, so the seconds are only a guide.
 
 | drill | before | after |
 | --- | --- | --- |
 | goc10000 in 400, period and deadline of 4 s | 8 of 8 refused | The first was refused, and the other seven saved, in 1.2 to 1.8 s. |
-| the same, with the machine about three times as loaded | not played | Only the third was saved. Warm intervals then did not fit either. |
+| the same, twice, with the machine about three times as loaded | not played | Once, all were saved from the third on, and the judge passed those six. Once, only the third was, and we did not find out why. The load had just risen. |
 | ACTIVSg70k in 400 on thin lines, deadline of 60 s | 2 of 2 refused, each after the regions had disclosed their data | All four were saved, with no central solve. The cold one took 42 s, and its last update left at 33.3, so it had no time to spare. |
 
 The last row has [the later trials](later-trials.md) too, which leave the witnesses' cores to the rounds. We did not take the two apart.
