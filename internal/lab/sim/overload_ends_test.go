@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Four such jobs outlast the deadline, so no design could save intervals 2 and 3.
@@ -38,9 +36,7 @@ func TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself(t *testing.T) {
 // On these lines a cold start's rounds outlast the deadline, and a warm interval's do not.
 func TestAPoolWhoseColdStartOutlastsItsDeadlineGoesOnWhereItLeftOff(t *testing.T) {
 	t.Parallel()
-	if pooltest.Method() == pool.ADMM {
-		t.Skip("plain rounds outlast this deadline even when warm")
-	}
+	needsBids(t) // plain rounds outlast this deadline even when warm
 	s := Calm(1)
 	s.Intervals, s.Latency, s.Settings.DeadlineMs = 6, 110*time.Millisecond, 4000
 	w := must(synth.Generate(synth.Options{Buses: 280, Regions: s.Regions, Intervals: 6, Seed: 1}))
