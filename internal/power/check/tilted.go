@@ -19,8 +19,9 @@ func farMovesInside(n *interior.Network, units []interior.Unit, s Setting, b *mo
 		if err := takeBackOwnLosses(n, tilted.Losses, angles, prices, k); err != nil {
 			return err
 		}
-		paid := tilted.BackEntryPrices().Paid()
-		tiltedPrice = func(u *interior.Unit) float64 { return u.Worth(prices, paid) }
+		// The rooms' prices count, as they do in takeBackPlants, which holds each priced room full.
+		entries := tilted.BackEntryPrices()
+		tiltedPrice = func(u *interior.Unit) float64 { return u.Worth(prices, entries) }
 	}
 	for i, mw := range s.BackMW {
 		if u := &units[i]; u.Movable() && !mayMove(new(u.Bid(s.OutputMW[i])), 0, mw, tiltedPrice(u), b.Back.Untilted, k) {

@@ -138,3 +138,23 @@ func TestATiltedPriceOfEnergyCostsNoRegionItsData(t *testing.T) {
 		t.Errorf("disclosed is %v, and the tilted price of energy is %g", last.Disclose, last.Losses.Pieces[0].TiltedPrice)
 	}
 }
+
+// The tilted price at the plant's bus calls for a far move, and that of its full room takes that back.
+func TestARegionCountsTheTiltedPriceOfAFullRoom(t *testing.T) {
+	data := besideAWeakLimit(grid.Gen{Bus: 4, C1: 10.05}, 60)
+	r := data[2]
+	r.Gens = append(r.Gens, grid.Gen{ID: 4, Bus: 4, InService: true, MaxMW: 20, C1: 5})
+	r.Buses[len(r.Buses)-1].LoadMW += 15
+	r.Reserves, r.Obligations = []grid.ReserveOffer{{Gen: 4, Product: 1, MW: 10}}, []grid.Obligation{{Requirement: spinning, MW: 5}}
+	rules := grid.ReserveRules{Products: []grid.Product{{Direction: grid.Up}}}
+	for i, r := range data {
+		data[i] = r.Under(grid.Market{Penalties: r.Penalties, ReserveRules: rules}, nil)
+	}
+	p := reservingPool()
+	p.method.Bids = true
+	iv := p.solve(t, data)
+	if last := &iv.updates[iv.final-1].Slices[2]; last.Disclose || !last.Back.HasTilted() {
+		t.Errorf("after %d rounds, disclosed is %v, and having tilted prices is %v", iv.round, last.Disclose, last.Back.HasTilted())
+	}
+	wantNear(t, "the plant's output", iv.dispatch.MW[4], 15, 1e-6)
+}
