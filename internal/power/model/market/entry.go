@@ -170,6 +170,7 @@ func (m *Problem) addRooms() (first []int) {
 		for k := range rows {
 			laid[k] = sumRow{Sum: &sums[k], told: told, Overload: -1}
 			rows[k] = m.rowOfSum(&laid[k], i)
+			rows[k].Ceiling = min(roomCeilings*m.ceiling, model.MaxMultiplier)
 		}
 	})
 	return first

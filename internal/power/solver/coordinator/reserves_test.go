@@ -277,3 +277,28 @@ func TestAFixedOutputDoesNotExcuseItsReservesFromTheirPrice(t *testing.T) {
 	slice.Sums[slices.IndexFunc(slice.Sums, func(s model.PricedSum) bool { return s.Kind == model.RequirementSum })].Shadow = 1 // the offer is $2
 	wantVerdict(t, 1, check.ExactInside(r.Network, units, r.IdleMW, s, 1), "not its best response")
 }
+
+// The first rounds can leave an island's price at the ceiling. A plant that offers below $0 then earns more than that for its room.
+func TestARoomMayBeDearerThanAnIslandAtTheCeiling(t *testing.T) {
+	p := reservingPool()
+	p.method.Bids = true
+	dearer := false
+	p.observe = func(_ *interval, u *model.Update) {
+		for _, room := range u.Slices[0].OfKind(model.RoomSum) {
+			dearer = dearer || room.Shadow > u.Slices[0].Prices[0] && u.Slices[0].Prices[0] >= model.ProbePrice
+		}
+	}
+	withLoad := func(mw float64) []*grid.Region {
+		return reserving(func(data []*grid.Region, _ *grid.ReserveRules) {
+			data[0].Gens[0].C1, data[1].Buses[0].LoadMW = -10, mw
+			for _, r := range data {
+				r.Penalties = hard
+			}
+		})
+	}
+	p.solve(t, withLoad(200))
+	iv, _ := p.refuse(t, withLoad(1e4))
+	if iv.disclosed() || !dearer {
+		t.Errorf("disclosed is %v, and a room's being dearer is %v", iv.disclosed(), dearer)
+	}
+}
