@@ -23,8 +23,8 @@ const (
 // large pool's round gets roundBusTime for each boundary bus, or roundLineTime for each line, up to one part in largeRoundParts.
 const (
 	roundParts, largeRoundParts = 16, 4
-	roundBusTime                = time.Millisecond
-	roundLineTime               = 100 * time.Microsecond
+	roundBusTime                = 2 * time.Millisecond
+	roundLineTime               = 200 * time.Microsecond
 )
 
 // How a central solve takes in pairs. These change how long it takes, and never its answer: see journal/decisions/central-solve.md.

@@ -12,6 +12,7 @@ import (
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/region"
 )
 
@@ -163,5 +164,39 @@ func TestAStandInWithEveryLineFullIsSolvedInTheUsualTime(t *testing.T) {
 	}
 	if worked[1] > 3*worked[0] {
 		t.Errorf("an ordinary stand-in took %v, and the full one %v", worked[0], worked[1])
+	}
+}
+
+// An update that breaks a new pair is still a sound round, so a leader need not ask for the regions' data.
+func TestALeaderThatHasNoTimeToClearAgainIssuesWhatItHas(t *testing.T) {
+	t.Parallel()
+	tried := 0
+	for seed := range uint64(10) {
+		iv := biddingPool(t).solve(t, secured(gridtest.RandomMarket(seed, 0), seed, 0, 2000))
+		for _, in := range iv.inputs {
+			leader, clearings := SolverUnder(iv.leader.rules()), 0
+			plain, err := leader.market(in)
+			if err != nil || plain.Disclosed() {
+				continue
+			}
+			u, err := leader.withPairs(plain, func(m *market.Problem) (*model.Update, error) {
+				clearings++
+				if clearings == 2 {
+					m.Meter.Limit = m.Meter.Spent
+					return nil, &model.Failure{Cause: "the time is up"}
+				}
+				return leader.next(m)
+			})
+			if clearings < 2 {
+				continue
+			}
+			tried++
+			if err != nil || u.Slices[0].Disclose || SolverUnder(iv.leader.rules()).Check(in, u) != check.Follows {
+				t.Errorf("seed %d: no round that follows was issued: %v", seed, err)
+			}
+		}
+	}
+	if tried == 0 {
+		t.Error("no round was cleared again")
 	}
 }

@@ -136,6 +136,7 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 	holdOwed()
 	pairs := s.screener.Pairs()
 	markMetered(plain, pairs)
+	var inHand func() *model.Update // completes the last clearing's update
 	for clearings := 1; ; clearings++ {
 		m := plain.Copy()
 		m.Meter.Add(numbers(m), market.ReportNumberNs)
@@ -145,6 +146,9 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		var screened *model.Update
 		m.Preview = func(u *model.Update) { found, screened = append(found, s.foresee(m, u, views)...), u }
 		u, err := clear(m)
+		if _, failed := errors.AsType[*model.Failure](err); failed && inHand != nil && m.Meter.Exhausted() {
+			return inHand(), nil // the next round has its own time for the new pairs, and that costs nobody their data
+		}
 		if err != nil || u.Slices[0].Disclose {
 			return u, err
 		}
@@ -156,9 +160,14 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		holdOwed()
 		next := s.screener.Pairs()
 		markMetered(plain, next)
+		cleared, last := pairs, s.last
+		inHand = func() *model.Update {
+			s.last = last
+			s.complete(plain, u, cleared, next)
+			return u
+		}
 		if clearings == maxClearings || !m.Wary && leavesPairsForLater(plain, u) || !mends(next, found) {
-			s.complete(plain, u, pairs, next)
-			return u, nil
+			return inHand(), nil
 		}
 		pairs = next
 	}
