@@ -228,14 +228,19 @@ func (m *Problem) addIntake(b *LinkBid, i int, intake model.Intake, share float6
 // supplyLosses adds what a point takes of the losses to its supplies and its rows.
 func (m *Problem) supplyLosses(p *Point) {
 	for n, mw := range m.LossBids(p.TakenMW) {
-		b := &m.LinkBids[len(m.HVDCBids())+n]
-		for k, bus := range b.At {
-			p.supplyMW[bus] += float64(b.ShiftFactors[k] * mw)
-		}
-		for _, uses := range []Uses{b.Lines, b.Sums} {
-			for _, u := range uses {
-				p.localMW[u.Row] += float64(u.PerMW * mw)
-			}
+		m.AddLossesMW(p.supplyMW, p.localMW, n, mw)
+	}
+}
+
+// AddLossesMW adds so much of the n-th lossy island's to a list by bus, and to one of the rows' local parts.
+func (m *Problem) AddLossesMW(supplyMW, localMW []float64, n int, mw float64) {
+	b := &m.LinkBids[len(m.HVDCBids())+n]
+	for k, bus := range b.At {
+		supplyMW[bus] += float64(b.ShiftFactors[k] * mw)
+	}
+	for _, uses := range []Uses{b.Lines, b.Sums} {
+		for _, u := range uses {
+			localMW[u.Row] += float64(u.PerMW * mw)
 		}
 	}
 }

@@ -43,6 +43,8 @@ type auction struct {
 
 	placings []*placing // by input
 
+	islands []*island // by balance, or nil for one that is not cleared apart
+
 	fleet
 
 	active   []activeRow // in the order of factor
@@ -59,6 +61,8 @@ type auction struct {
 	exact            bool    // lifts are measured with all their digits, which the first pass does without
 
 	last       *stride // nil unless the pattern is the same as then
+	coasting   bool    // the step at hand takes a freeDirection
+	coasted    bool    // the last did, and went far
 	iterations int     // how many more it may take
 	// A sprint's guesses can undo its progress. Once it has used up its steps, the auction goes on without.
 	sprintSteps int
@@ -110,6 +114,11 @@ func (a *auction) priceSome(count int, at func(k int) *offer, prices, multiplier
 
 func (a *auction) measureLifts() {
 	a.clearedToMW = math.Inf(1)
+	for _, x := range a.islands {
+		if x != nil {
+			x.levels = 0
+		}
+	}
 	a.wakeAll()
 	a.reportPlants()
 	defer a.unsettle()

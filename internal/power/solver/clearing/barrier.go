@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // A barrier finds roughly where a market clears, by an interior-point method, and the auction then makes that exact.
@@ -14,16 +15,21 @@ import (
 // happened, and each takes time in proportion to the boundary: see fronts.go. Like the auction, it is not trusted.
 //
 // It works only on the limits that are still in doubt (doubt.go), and does not let a few of those stop a step (course.go).
+// Reserves and losses are in barrier_plant.go and barrier_losses.go. HVDC links stay where the auction has left them.
 type barrier struct {
 	*auction // a copy, whose offers have this iteration's slopes
 	fronts   []*front
 	tiers    tiers
 	parts    []part
+	blocks   []*block
 
-	bids   []bid    // by offer
-	limits []*limit // the islands' balances come first
-	pairs  []*pair  // of both, the bids' first
-	gap    float64  // the mean of their products, in $/h
+	bids    []bid    // by offer
+	limits  []*limit // the islands' balances come first
+	pairs   []*pair  // the bids' and their rooms', and then the limits'
+	lasting int      // how many come before the limits'
+	gap     float64  // the mean of their products, in $/h
+
+	finishing bool // see worthFinishing
 
 	// Centring the bids moves every flow, by the market's row. Steps undo all but a share of that, and it must not choose the limits.
 	strayMW    []float64
@@ -33,6 +39,9 @@ type barrier struct {
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
 	overOf []*overload // by group, or nil
 	baseMW []float64   // by the market's row, with nothing taken
+
+	lossPerMW []float64     // by lossy island: what each MW of its losses adds to their row
+	askedOf   map[int][]int // by the row of a requirement: the parts whose offers count toward it
 }
 
 // A pair is a bound's room and its price, of which one must end at zero.
@@ -48,9 +57,18 @@ func (p *pair) give() float64 { return p.mw / p.price }
 
 // A bid is an offer's own figures. A misfit, here and below, is what its equation is out by.
 type bid struct {
-	low, high       pair
-	takenMW, moveMW float64
-	rise, misfit    float64
+	low, high        pair
+	takenMW, moveMW  float64
+	rise, misfit     float64
+	push             float64 // the change of its price that it is to answer, if it is in a block
+	inBlock, awarded bool    // the latter says that it counts toward a requirement
+}
+
+// move adds to a bounded bid's move, which is then whole.
+func (b *bid) move(mw float64) {
+	b.moveMW += mw
+	b.low.followRoom(b.moveMW)
+	b.high.followRoom(-b.moveMW)
 }
 
 // A limit is one side of a row.
@@ -73,27 +91,41 @@ type overload struct {
 }
 
 const (
-	firstGap                  = 1e4
-	lastGap                   = 0.03      // at which the auction takes over
-	widthPerGap               = 10.0      // of the auction's first stage
-	limitWeight               = 3.0       // where a bid of 25 MW has 1
-	stallingGap, stalledShare = 1e-2, 0.9 // see ends
-	steepest                  = 1e6       // MW for each $/MWh
+	firstGap                   = 1e4
+	lastGap                    = 0.03      // at which the auction takes over
+	finishedGap, finishedWidth = 1e-3, 0.1 // the same for a barrier that finishes, and the width of the auction's first stage then
+	widthPerGap                = 10.0      // of the auction's first stage
+	limitWeight                = 3.0       // where a bid of 25 MW has 1
+	stallingGap, stalledShare  = 1e-2, 0.9 // see ends
+	steepest                   = 1e6       // MW for each $/MWh
 
-	fewestIterations, barrierIterations = 12, 70
+	fewestIterations, usualIterations, barrierIterations = 12, 30, 70
 )
+
+// barrierWork is about what a barrier would count. It has no end in a market whose figures are too large for one.
+func (a *auction) barrierWork() int64 {
+	if a.problem.Wide {
+		return math.MaxInt64 / 2
+	}
+	fronts := a.factors.frontsOf(a.problem)
+	return usualIterations * (fronts[len(fronts)-1].leastWork + a.surveyWork)
+}
+
+func (s *ShiftFactors) frontsOf(m *market.Problem) []*front {
+	if s.fronts == nil {
+		s.fronts = planFronts(m.Network)
+	}
+	return s.fronts
+}
 
 func newBarrier(a *auction) *barrier {
 	m := a.problem
-	if a.factors.fronts == nil {
-		a.factors.fronts = planFronts(m.Network)
-	}
 	own := &auction{problem: m, offers: offersOf(m), meanFactors: a.meanFactors, placings: a.placings}
-	b := &barrier{auction: own, fronts: a.factors.fronts, parts: make([]part, len(m.In)), gap: firstGap,
+	b := &barrier{auction: own, fronts: a.factors.frontsOf(m), parts: make([]part, len(m.In)), gap: firstGap,
 		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), capped: make([]float64, len(m.Rows)),
 		overOf: make([]*overload, len(m.Overloads))}
 	idle := m.NewPoint()
-	copy(m.OfLinks(idle.TakenMW), m.OfLinks(a.point.TakenMW)) // a link would join distant fronts, so it stays where it is
+	copy(m.OfLinks(idle.TakenMW)[:len(m.HVDCBids())], m.OfLinks(a.point.TakenMW)) // a link would join distant fronts, so it stays where it is
 	m.Flow(idle)
 	b.baseMW = m.FlowsMW(idle)
 	for k := range b.offers {
@@ -113,20 +145,24 @@ func newBarrier(a *auction) *barrier {
 			b.bids[k].takenMW = price
 		}
 	})
+	b.addBlocks(a.plants, a.point.Multipliers)
+	b.lasting = len(b.pairs)
+	b.findAwards()
 	for i := range b.parts {
 		b.parts[i].buses = m.Start[i+1] - m.Start[i]
 	}
 	for k, t := range m.Ties {
 		b.parts[t.Ends[0].Input].ties = append(b.parts[t.Ends[0].Input].ties, k)
 	}
+	b.startLosses(a.point.TakenMW)
 	b.strayShare, b.strayMW = 1, b.flows(func(k int) float64 {
-		if k >= a.bids() {
+		if k >= m.FirstBid[len(m.In)] {
 			return 0
 		}
 		return b.bids[k].takenMW - a.point.TakenMW[k]
 	})
 	for j := range m.Roots {
-		ceiling := m.Rows[j].Ceiling
+		ceiling := b.ceilingOf(j)
 		price := ceiling + min(max(a.point.Multipliers[j], -ceiling/2), ceiling/2)
 		over := &overload{pair: b.centred(2*ceiling - price), priceCap: 2 * ceiling, limits: 1}
 		b.limits = append(b.limits, &limit{pair: b.centred(price), over: over, row: j, side: 1, floor: -ceiling})
@@ -135,11 +171,13 @@ func newBarrier(a *auction) *barrier {
 	return b
 }
 
-// centre starts a bid where its lift and a barrier at each end balance. A small bid weighs less, or thousands
-// of loads would stay undecided until the last iterations.
+// weightOf is less for a small bid, or thousands of loads would stay undecided until the last iterations.
+func weightOf(sizeMW float64) float64 { return clip(sizeMW, 0.1, 1000) / 25 }
+
+// centre starts a bid where its lift and a barrier at each end balance.
 func (b *bid) centre(o *offer, lift float64) {
 	sizeMW := max(o.highMW-o.lowMW, 1e-9)
-	weight := clip(sizeMW, 0.1, 1000) / 25
+	weight := weightOf(sizeMW)
 	gap, pull := weight*firstGap, lift-b.rise*(o.lowMW+sizeMW/2)
 	mw := 2 * gap * sizeMW / (2*gap + math.Abs(pull)*sizeMW + math.Hypot(2*gap, pull*sizeMW))
 	if pull > 0 {
@@ -178,44 +216,32 @@ func (b *barrier) supplies(takenMW func(k int) float64) (supplyMW, localMW []flo
 			copy(m.Lines(localMW, i), sum[copy(m.Buses(supplyMW, i), sum):])
 		}
 	})
+	for k := 0; len(b.askedOf)+len(m.Lossy) > 0 && k < m.FirstBid[len(m.In)]; k++ {
+		for _, u := range b.offers[k].uses {
+			localMW[u.Row] += u.PerMW * takenMW(k)
+		}
+	}
+	for n := range m.Lossy {
+		m.AddLossesMW(supplyMW, localMW, n, takenMW(b.firstLoss()+n))
+	}
 	return supplyMW, localMW
 }
 
 // flows returns what some amounts of the offers add to every row.
 func (b *barrier) flows(takenMW func(k int) float64) []float64 {
-	m := b.problem
-	angles, flowsMW := b.supplies(takenMW)
-	for bus, mw := range angles {
-		flowsMW[m.Island[bus]] += mw
-	}
-	m.Factor.Solve(angles, nil)
-	dense.InRuns(m.FirstSum(), 2*offerNs, func(from, to int) {
-		for j := from; j < to; j++ {
-			r, mw := &m.Rows[j], flowsMW[j]
-			for _, t := range r.Terms {
-				mw += t.MWPerRad * angles[r.Start+t.Bus]
-			}
-			flowsMW[j] = mw
-		}
-	})
-	for j := m.FirstSum(); j < len(m.Rows); j++ {
-		for _, part := range m.PartsOf(j) {
-			flowsMW[j] += part.Weight * flowsMW[part.Row]
-		}
-	}
-	return flowsMW
+	return b.problem.AddedMW(b.supplies(takenMW))
 }
 
 // measure chooses the limits of an iteration, and works out the misfits and the offers' slopes.
 func (b *barrier) measure() {
-	flowsMW := b.flows(func(k int) float64 { return b.bids[k].takenMW })
-	dense.AddScaled(flowsMW, 1, b.baseMW)
+	b.mendLosses()
+	flowsMW := b.takenFlowsMW()
 	likelyMW := dense.Copy(flowsMW)
 	dense.AddScaled(likelyMW, -b.strayShare, b.strayMW)
 	b.chooseLimits(likelyMW)
 
 	byRow, met := dense.Copy(b.capped), map[*overload]bool{}
-	b.pairs = b.pairs[:2*b.problem.FirstBid[len(b.parts)]]
+	b.pairs = b.pairs[:b.lasting]
 	for _, l := range b.limits {
 		if !met[l.over] {
 			met[l.over], b.pairs = true, append(b.pairs, &l.over.pair)
@@ -226,6 +252,12 @@ func (b *barrier) measure() {
 		l.misfitMW = l.side*flowsMW[l.row] + l.mw - l.over.mw - l.highMW
 		byRow[l.row] += l.side * (l.floor + l.price)
 	}
+	for _, x := range b.blocks {
+		for k, r := range x.plant.rooms {
+			byRow[r.row] = x.rooms[k].price
+		}
+	}
+	b.mendEnergy(byRow)
 	bounded := b.auction.bids()
 	b.eachPrice(priceChanges(b.problem, byRow).Coarse, byRow, (*offer).isLink, func(k int, price float64) {
 		own, o := &b.bids[k], &b.offers[k]
@@ -237,6 +269,7 @@ func (b *barrier) measure() {
 		}
 		o.slope = 1 / stiffness
 	})
+	b.eachBlock(b.measureBlock)
 }
 
 // leastFactorWork is what the next factoring must count, since all of a part's limits meet in one front. A region can
@@ -252,16 +285,25 @@ func (b *barrier) leastFactorWork() (work int64) {
 // run is Mehrotra's method. It reports whether the point is worth starting from.
 func (b *barrier) run(limit int64, endGap float64) bool {
 	m := b.problem
-	passWork := iterationWork(m, b.offers)
-	before := b.gap
-	for iteration := 0; iteration < barrierIterations && m.Work < limit && !b.ends(endGap, before); iteration++ {
+	passWork := iterationWork(m, b.offers) + b.blockWork()
+	if fewestIterations*b.blockWork() > limit {
+		return false
+	}
+	before, top := b.gap, b.fronts[len(b.fronts)-1]
+	for iteration := 0; iteration < barrierIterations && m.Work < limit; iteration++ {
+		ended := !b.finishing && b.ends(endGap, before)
+		if ended && b.worthFinishing(top.work+passWork) {
+			b.finishing, ended = true, false
+		}
+		if ended || b.finishing && b.gap <= finishedGap {
+			break
+		}
 		before = b.gap
 		b.measure()
 		if fewestIterations*b.leastFactorWork() > limit {
 			return false
 		}
 		b.respondAll()
-		top := b.fronts[len(b.fronts)-1]
 		b.tiers = tiersOf(b.fronts)
 		b.tiers.climb(b.factor)
 		m.Work += top.work + passWork
@@ -286,4 +328,18 @@ func (b *barrier) ends(endGap, before float64) bool {
 		}
 	}
 	return b.gap <= stallingGap && b.gap > stalledShare*before || undecided <= 2*len(b.limits)
+}
+
+// worthFinishing reports whether so many limits bind that the auction's steps are dear beside an iteration of so much work.
+// The barrier then goes on with steps that pass no bound. Those are short, but make its prices right to a tenth of a cent,
+// which spares the auction some hundreds of steps.
+func (b *barrier) worthFinishing(iterationWork int64) bool {
+	const sparedSteps, workPerCell, moreIterations = 200, 3, 12
+	var rows int64
+	for _, l := range b.limits[len(b.problem.Roots):] {
+		if l.price > l.mw && l.over.price > l.over.mw {
+			rows++
+		}
+	}
+	return sparedSteps*workPerCell*rows*rows > moreIterations*iterationWork
 }

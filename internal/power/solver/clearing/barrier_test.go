@@ -2,8 +2,10 @@ package clearing
 
 import (
 	"math"
+	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
@@ -61,5 +63,63 @@ func TestABarrierEndsAtThePricesOfTheAuction(t *testing.T) {
 	})
 	if overloaded == 0 || priced <= overloaded {
 		t.Errorf("only %d pairs were priced, with %d overloads", priced, overloaded)
+	}
+}
+
+// A barrier that left reserves, losses or breakers out would hand the auction a start that takes thousands of steps to mend.
+func TestABarrierPricesTheWholeMarket(t *testing.T) {
+	options := synth.Options{Buses: 1000, Regions: 40, Intervals: 1, Seed: 1, Market: true, Reserves: true, Losses: true}
+	for name, change := range map[string]func([]*grid.Region) []*grid.Region{"bare": slices.Clone[[]*grid.Region], "with breakers": gridtest.WithSubstations} {
+		priced := map[model.SumKind]bool{}
+		eachAuctionOn(t, options, 1000, change, func(a *auction) {
+			want, m := a.run(), a.problem.Copy()
+			if !m.BidsMayClose(want) {
+				return
+			}
+			m.Work = 0
+			restarted := newAuction(m, nil, NewShiftFactors())
+			if _, ok := restarted.restart(m.AuctionBudget, 1e-4); !ok {
+				t.Fatalf("%s: the barrier gives up", name)
+			}
+			got := restarted.point
+			m.Reprice(got)
+			if off := model.DistanceMW(got.Prices, want.Prices) / float64(len(got.Prices)); !(off <= 0.02) {
+				t.Errorf("%s: the barrier's prices are $%g off, on average", name, off)
+			}
+			for j := range m.Rows {
+				kind := m.Rows[j].Key.Kind
+				priced[kind] = priced[kind] || want.Multipliers[j] > 0.1
+				if m.HasEntry(j) && !m.IsRoom(j) && !(math.Abs(got.Multipliers[j]-want.Multipliers[j]) <= 0.02) {
+					t.Errorf("%s: the barrier prices %v at %g, and the auction at %g", name, m.Rows[j].Key, got.Multipliers[j], want.Multipliers[j])
+				}
+			}
+		})
+		if !priced[model.RequirementSum] || !priced[model.RoomSum] || !priced[model.LossSum] {
+			t.Errorf("%s: only these have a price: %v", name, priced)
+		}
+	}
+}
+
+// Neither a look at the market's size nor one at its offers need call for the barrier.
+func TestAnAuctionTurnsToTheBarrierOnceItHasSpentAsMuch(t *testing.T) {
+	tried := false
+	eachAuction(t, synth.Options{Buses: 1000, Regions: 40, Intervals: 1, Seed: 1}, 1000, func(a *auction) {
+		m := withPairs(a.problem, a.run())
+		for _, dear := range []bool{false, true} {
+			m.Work = 0
+			cold := newAuction(m, nil, NewShiftFactors())
+			fronts := cold.factors.frontsOf(m)
+			cold.surveyWork, fronts[len(fronts)-1].leastWork = 0, 10_000
+			if dear {
+				fronts[len(fronts)-1].leastWork = m.AuctionBudget
+			}
+			if turns := cold.outstays(m.AuctionBudget); turns == dear {
+				t.Errorf("beside a barrier of %d, turning is %v after %d", cold.barrierWork(), turns, m.Work)
+			}
+		}
+		tried = true
+	})
+	if !tried {
+		t.Error("there was no auction")
 	}
 }

@@ -100,12 +100,13 @@ func moved(x, move float64) float64 {
 func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 	m, bounded := b.problem, b.auction.bids()
 	b.eachBid(func(own *bid, o *offer, bounded bool) {
+		own.push = -own.misfit
 		if bounded {
-			own.moveMW = o.slope * (own.low.aim/own.low.mw - own.high.aim/own.high.mw - own.misfit)
-		} else {
-			own.moveMW = -o.slope * own.misfit
+			own.push += own.low.aim/own.low.mw - own.high.aim/own.high.mw
 		}
+		own.moveMW = o.slope * own.push
 	})
+	b.eachBlock(b.pushBlock)
 	supplyMW, localMW := b.supplies(func(k int) float64 { return b.bids[k].moveMW })
 	x := make([]float64, 2*len(m.Island)+len(b.limits))
 	multipliers := x[2*len(m.Island):]
@@ -121,6 +122,9 @@ func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 		over := l.over
 		mw := l.misfitMW + l.aim/l.price - (over.aim+over.mw*over.misfit)/over.price
 		over.priceMove = -over.misfit
+		if m.HasEntry(l.row) {
+			mw += localMW[l.row]
+		}
 		if n < len(m.Roots) {
 			x[2*m.Roots[n]] -= mw
 		} else {
@@ -146,13 +150,16 @@ func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 		prices[bus] = x[2*bus]
 	}
 	b.eachPrice(prices, byRow, (*offer).isLink, func(k int, price float64) {
-		own := &b.bids[k]
-		own.moveMW += b.offers[k].slope * price
-		if k < bounded {
-			own.low.followRoom(own.moveMW)
-			own.high.followRoom(-own.moveMW)
+		switch own := &b.bids[k]; {
+		case own.inBlock:
+			own.push = price
+		case k < bounded:
+			own.move(b.offers[k].slope * price)
+		default:
+			own.moveMW += b.offers[k].slope * price
 		}
 	})
+	b.eachBlock(b.followBlock)
 	return b.shares()
 }
 
@@ -179,6 +186,9 @@ func (b *barrier) shares() (mwShare, priceShare float64, sound bool) {
 	passed := int(passedShare * float64(len(b.pairs)))
 	if b.gap < carefulGap {
 		passed = int(carefulShare * float64(len(b.pairs)))
+	}
+	if b.finishing {
+		passed = 0
 	}
 	return all.mw.share(passed), all.price.share(passed), all.size <= math.MaxFloat64
 }

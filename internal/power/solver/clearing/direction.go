@@ -13,10 +13,43 @@ func (a *auction) heading() (direction []float64, longest float64) {
 	// The first step on a new pattern is at most Newton's. A longer one would overshoot the
 	// breaches that it can mend, and push offers off the margin, time after time.
 	direction, longest = a.direction(), math.Inf(1)
+	if a.last != nil || a.coasted {
+		if free := a.freeDirection(direction); free != nil {
+			a.last, a.coasting = nil, true
+			return free, longest
+		}
+	}
+	a.coasting = false
 	if a.last == nil {
 		longest = 1
 	}
 	return a.conjugate(direction), longest
+}
+
+// freeDirection returns the part of Newton's direction that no marginal offer answers to, or nil if that is the lesser part.
+//
+// Twin limits, and islands in which no offer is marginal, can be out by watts until their multipliers have moved by thousands of dollars.
+// Only the damping gives such a move a size. A step that is so long magnifies the rest of the direction too, which then ends it
+// early and throws offers off the margin. Inverse iteration removes that rest.
+func (a *auction) freeDirection(direction []float64) []float64 {
+	const passes = 2
+	breachMW := a.breachesMW()
+	gain := dense.Dot(direction, breachMW)
+	if !(a.damping*dense.Dot(direction, direction) > gain/2) {
+		return nil
+	}
+	free := slices.Clone(direction)
+	for range passes {
+		for i := range free {
+			free[i] *= a.damping
+		}
+		a.factor.solve(free)
+		a.problem.Work += int64(len(free) * len(free))
+	}
+	if !(dense.Dot(free, breachMW) > gain/4) {
+		return nil
+	}
+	return free
 }
 
 // direction solves for the change of multipliers that would bring the active rows to their
@@ -59,6 +92,7 @@ func (a *auction) conjugate(direction []float64) []float64 {
 
 // shift moves the active rows' multipliers, and lets go of the one that ended the step.
 func (a *auction) shift(direction []float64, length float64, blocker int) {
+	a.coasted = a.coasting && length > 1 // a shorter step may be only rounding, and must not keep the rest of the direction waiting
 	for i := range a.active {
 		r := &a.active[i]
 		_, stop := r.room(direction[i])

@@ -6,7 +6,8 @@
 //   - If every report is a straight line, y = BaseMW + W × x, the dual problem is quadratic. An active-set method
 //     solves it (activeset.go, dual.go).
 //   - With bids, or sums of flows, it is only piecewise quadratic. An auction solves it by Newton's method
-//     (auction.go, newton.go).
+//     (auction.go, newton.go). Small islands are cleared apart (island.go). If Newton's steps would cost more, an
+//     interior-point method first finds roughly where the same market clears (barrier.go).
 //
 // Nothing here is trusted, and an auditor can skip it. A solve that goes wrong or runs out of work returns a point
 // that fails package check, which the leader runs before it issues an update, and every witness runs again. What this

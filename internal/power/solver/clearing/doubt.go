@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // A barrier holds only the limits that flows have come near. A large region's front costs the cube of those, so there it also
@@ -14,20 +15,41 @@ import (
 const (
 	heldShare   = 0.07 // of its rating: a flow that is further from its bound is not in doubt
 	steadyShare = 0.3  // a room or an overload that moves by less than this has all but stopped
+	brokenMW    = 1e-3 // a barrier that is finishing takes in no limit that is over by less
 	manyLimits  = 40   // in one region; with fewer, it costs more to meet one again than to keep it
 )
 
 // nearMW is how near to its bound a flow must be for the limit to be in doubt.
 func (l *limit) nearMW() float64 { return heldShare * math.Abs(l.highMW) }
 
-// holdPriced begins with the limits that have a multiplier, each as near to that as the gap lets it be. An entry keeps its price.
+// holdPriced begins with the limits that have a multiplier, each as near to that as the gap lets it be, and with every requirement.
 func (b *barrier) holdPriced(multipliers []float64) {
 	const mostRoomMW = 100
 	for j := len(b.problem.Roots); j < len(multipliers); j++ {
-		if b.problem.HasEntry(j) {
+		switch kind := b.problem.Rows[j].Key.Kind; {
+		case kind == model.RoomSum: // its block has it
+		case kind == model.LossSum:
 			b.capped[j] = multipliers[j]
-		} else if multipliers[j] != 0 {
-			b.hold(b.newLimit(j, math.Copysign(1, multipliers[j])), mostRoomMW, math.Abs(multipliers[j]))
+		case kind == model.RequirementSum || multipliers[j] != 0:
+			b.hold(b.newLimit(j, math.Copysign(1, multipliers[j]+0)), mostRoomMW, math.Abs(multipliers[j]))
+		}
+	}
+}
+
+// findAwards marks the bids that count toward a requirement, and notes their parts.
+func (b *barrier) findAwards() {
+	m := b.problem
+	b.askedOf = map[int][]int{}
+	for k := range m.FirstBid[len(m.In)] {
+		o := &b.offers[k]
+		for _, u := range o.uses {
+			if m.Rows[u.Row].Key.Kind != model.RequirementSum {
+				continue
+			}
+			b.bids[k].awarded = true
+			if parts := b.askedOf[u.Row]; len(parts) == 0 || parts[len(parts)-1] != o.input {
+				b.askedOf[u.Row] = append(parts, o.input)
+			}
 		}
 	}
 }
@@ -83,6 +105,9 @@ func (b *barrier) nearLimits(from, to int, flowsMW []float64, isWorst func(row i
 		if l.over != nil {
 			roomMW += l.over.mw
 		}
+		if b.finishing && roomMW > -brokenMW { // it is mostly the twin of one that is held, and would double that one's price
+			continue
+		}
 		if !*b.isHeld(&l) && roomMW <= l.nearMW() {
 			near = append(near, nearLimit{l, roomMW})
 		}
@@ -125,8 +150,10 @@ func (b *barrier) hold(l limit, farMW, multiplier float64) {
 // letGo drops the limits whose room has all but stopped, and then those that are alone in an overload that has.
 func (b *barrier) letGo(isWorst func(row int) bool) {
 	steady := func(l *limit, p *pair) bool {
-		return l.row >= len(b.problem.Roots) && len(b.parts[l.home].limits) > manyLimits &&
-			p.mw > l.nearMW() && math.Abs(p.mwMove) < steadyShare*p.mw && p.price < l.over.priceCap/10
+		if l.row < len(b.problem.Roots) || b.problem.HasEntry(l.row) || len(b.parts[l.home].limits) <= manyLimits {
+			return false
+		}
+		return p.mw > l.nearMW() && math.Abs(p.mwMove) < steadyShare*p.mw && p.price < l.over.priceCap/10
 	}
 	drop := func(l *limit) bool {
 		*b.isHeld(l) = false
@@ -150,10 +177,15 @@ func (b *barrier) letGo(isWorst func(row int) bool) {
 func (b *barrier) shareOut() {
 	m := b.problem
 	for i := range b.parts {
-		b.parts[i].limits, b.parts[i].uses = b.parts[i].limits[:0], b.parts[i].uses[:0]
+		p := &b.parts[i]
+		p.limits, p.uses, p.requirements = p.limits[:0], p.uses[:0], p.requirements[:0]
 	}
 	for n := len(m.Roots); n < len(b.limits); n++ {
 		l := b.limits[n]
+		if m.HasEntry(l.row) {
+			b.shareRequirement(n)
+			continue
+		}
 		sum, rows := m.Rows[l.row].Sum, []int{l.row}
 		if sum != nil {
 			rows = sum.Rows
@@ -169,5 +201,19 @@ func (b *barrier) shareOut() {
 			}
 			p.uses = append(p.uses, use{len(p.limits) - 1, row, weight})
 		}
+	}
+}
+
+// shareRequirement tells the parts whose offers count toward the n-th limit.
+func (b *barrier) shareRequirement(n int) {
+	l := b.limits[n]
+	parts := b.askedOf[l.row]
+	if len(parts) == 0 {
+		parts = []int{b.problem.Rows[l.row].Input}
+	}
+	l.home, l.regions = parts[0], int32(len(parts))
+	for _, i := range parts {
+		p := &b.parts[i]
+		p.requirements, p.limits = append(p.requirements, use{limit: len(p.limits), row: l.row}), append(p.limits, int32(n))
 	}
 }

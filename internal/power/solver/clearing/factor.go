@@ -84,7 +84,7 @@ func (a *auction) factorAfresh() {
 	a.sortSlots()
 	a.renewModes()
 	n, marginal := len(a.active), a.factored()
-	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)/4+n) / 6
+	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)+n) / 24
 	scaled := dense.Matrix{Stride: dense.StrideFor(n)}
 	a.scaled = slices.Grow(a.scaled[:0], len(marginal)*scaled.Stride)
 	scaled.Cells = a.scaled[:len(marginal)*scaled.Stride]
@@ -100,6 +100,14 @@ func (a *auction) factorAfresh() {
 			return
 		}
 		a.damping *= 10
+	}
+}
+
+// damp sets the damping for the bids' present slopes. The caller must then compute the factor afresh.
+func (a *auction) damp(least float64) {
+	a.damping = least
+	for k := range a.bids() {
+		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
 }
 

@@ -46,6 +46,11 @@ func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
 
 // eachAuction plays a workload, and has run finish each auction.
 func eachAuction(t *testing.T, options synth.Options, window float64, run func(*auction)) {
+	eachAuctionOn(t, options, window, slices.Clone, run)
+}
+
+// eachAuctionOn also changes each interval's grid.
+func eachAuctionOn(t *testing.T, options synth.Options, window float64, change func([]*grid.Region) []*grid.Region, run func(*auction)) {
 	w, err := synth.Generate(options)
 	must(t, err)
 	regions, in, factors := make([]*region.Region, 40), make([]model.Input, 40), NewShiftFactors()
@@ -58,8 +63,8 @@ func eachAuction(t *testing.T, options synth.Options, window float64, run func(*
 	auctions := 0
 	w.Market.Contingencies = grid.Contingencies{}
 	for interval := 1; interval <= options.Intervals; interval++ {
-		for i, data := range w.Regions(interval) {
-			if options.Reserves {
+		for i, data := range change(w.Regions(interval)) {
+			if options.Reserves || options.Ramps {
 				data = data.Under(w.Market, nil)
 				in[i].Reserves, penalties = data.ReserveRules, data.Penalties
 			}

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"sync"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // The barrier method solves, in each iteration, for a price and an angle at every boundary bus and a multiplier for every limit. No
@@ -77,14 +79,19 @@ func planFronts(n *market.Network) (order []*front) {
 		}
 	}
 	top, queue := &front{}, &mergers{}
+	left := make([]int, len(n.Roots)) // by island: its buses that no front removes yet
+	for _, island := range n.Island {
+		left[island]++
+	}
 	for _, root := range n.Roots {
-		holders[root], top.removed = append(holders[root], -1), append(top.removed, int32(root))
+		holders[root] = append(holders[root], -1)
 	}
 	settle := func(i int) {
 		f, saved, neighbours := all[i], map[int]int{}, []int(nil)
 		f.rest = slices.DeleteFunc(f.rest, func(bus int32) bool {
 			if len(holders[bus]) == 1 {
 				f.removed = append(f.removed, bus)
+				left[n.Island[bus]]--
 			}
 			for _, j := range holders[bus] {
 				if j >= 0 && j < i {
@@ -95,6 +102,15 @@ func planFronts(n *market.Network) (order []*front) {
 				}
 			}
 			return len(holders[bus]) == 1
+		})
+		// A root must be the last of its island to go. If all waited for the top, a storm would make that front huge.
+		f.rest = slices.DeleteFunc(f.rest, func(bus int32) bool {
+			island := n.Island[bus]
+			last := n.Roots[island] == int(bus) && left[island] == 1 && len(holders[bus]) == 2
+			if last {
+				f.removed = append(f.removed, bus)
+			}
+			return last
 		})
 		for _, j := range neighbours {
 			heap.Push(queue, merger{len(f.rest) + len(all[j].rest) - saved[j], j, i})
@@ -384,6 +400,16 @@ func (f *front) extend(x []float64) {
 	}
 }
 
+// softened is the weight that a front has for a link or a term. A front has no fine parts, so a closed breaker counts
+// as a very short line. That only bends a step a little, since the misfits are measured on the true network.
+func softened(mwPerRad float64) float64 {
+	const breakerShare = 1e-10 // breakers in a loop keep their proportions
+	if !sparse.Stiff(mwPerRad) {
+		return mwPerRad
+	}
+	return math.Copysign(max(sparse.StiffWeight, breakerShare*math.Abs(mwPerRad)), mwPerRad)
+}
+
 func (b *barrier) assemble(i int, cells []float64, stride int, place []int32) {
 	m, p := b.problem, &b.parts[i]
 	to := make([]int, 0, p.buses+len(p.limits))
@@ -400,6 +426,7 @@ func (b *barrier) assemble(i int, cells []float64, stride int, place []int32) {
 		}
 	}
 	join := func(from, to int, weight float64) {
+		weight = softened(weight)
 		pull(int(place[2*from]), from, weight)
 		pull(int(place[2*from]), to, -weight)
 		pull(int(place[2*to]), from, -weight)
@@ -412,8 +439,13 @@ func (b *barrier) assemble(i int, cells []float64, stride int, place []int32) {
 		join(m.Ties[k].Terms[0].Bus, m.Ties[k].Terms[1].Bus, m.Ties[k].MWPerRad)
 	}
 	for _, u := range p.uses {
-		for _, t := range m.Rows[u.row].Terms {
-			pull(to[p.buses+u.limit], m.Rows[u.row].Start+t.Bus, u.weight*t.MWPerRad)
+		r := &m.Rows[u.row]
+		origin := contingency.LargestTerm(r.Terms)
+		for k, t := range r.Terms {
+			if k != origin { // whose own term is whatever cancels the others
+				pull(to[p.buses+u.limit], r.Start+t.Bus, u.weight*softened(t.MWPerRad))
+				pull(to[p.buses+u.limit], r.Start+r.Terms[origin].Bus, -u.weight*softened(t.MWPerRad))
+			}
 		}
 	}
 	for bus := m.Start[i]; bus < m.Start[i+1]; bus++ {

@@ -15,8 +15,9 @@ const (
 	maxStalls          = 6                   // iterations in a row that gain nothing
 	// Rows that no marginal offer moves, or that depend on others, would make an auction's
 	// factor singular. Its diagonal gets a share of the steepest slope, just over rounding.
-	dampingShare = 1e-14
-	leastDamping = 1e-7
+	dampingShare     = 1e-14
+	leastDamping     = 1e-7
+	leastSoftDamping = 1e-9 // in an easier market
 )
 
 // An auction's easier markets and its sprints. These only affect how soon it finds its answer.

@@ -22,14 +22,18 @@ func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
 	a.last, a.clearedToMW = nil, math.Inf(1)
 	for ; a.problem.Work < limit && a.iterations > 0; a.iterations-- {
 		a.survey()
-		changed := a.amend(a.awake)
+		levelled := a.levelIslands()
+		if levelled {
+			a.survey()
+		}
+		changed := a.amend(a.awake) || levelled
 		worstMW := a.measureBreach()
 		stalls++
 		if changed || worstMW < 0.9*bestMW {
 			stalls, bestMW = 0, worstMW
 		}
 		stalled := stalls >= maxStalls || stalls > 0 && worstMW <= 2*toleranceMW
-		if (worstMW <= nearMW || stalled) && a.admit() {
+		if (worstMW <= nearMW || stalled) && (a.admit() || levelled) {
 			stalls, bestMW, worstMW = 0, math.Inf(1), math.Inf(1)
 		} else if worstMW <= toleranceMW || stalled {
 			a.clearedToMW = worstMW

@@ -16,6 +16,8 @@ type part struct {
 	ties          []int
 	limits        []int32
 	uses          []use
+	requirements  []use // those of its limits, which use no branch
+	blocks        []*block
 	buses, stride int
 	work          int64
 	tour          *sparse.Tour // of its mesh, once that is needed
@@ -58,23 +60,16 @@ func (b *barrier) respond(i int) {
 		b.respondInMesh(i, placed)
 		summed, p.work = placed.placed(), p.meshWork(placed)
 	}
-	var offers []*offer // one for all that have the same shift factors
-	var slopes []float64
-	for k := summed; k < len(p.offers); k++ {
-		if o, last := &p.offers[k], len(offers)-1; last >= 0 && sameList(o.shiftFactors, offers[last].shiftFactors) {
-			slopes[last] += o.slope
-		} else {
-			offers, slopes = append(offers, o), append(slopes, o.slope)
-		}
-	}
-	p.work += int64(len(offers)) * p.offerWork()
+	supplies := b.plainSupplies(p, summed)
+	supplies = append(supplies, p.blockSupplies()...)
+	p.work += int64(len(supplies)) * p.offerWork()
 	columns := dense.Matrix{Stride: dense.StrideFor(n)}
-	held := zeroCells(len(offers) * columns.Stride)
+	held := zeroCells(len(supplies) * columns.Stride)
 	defer freeCells(held)
 	columns.Cells = *held
-	dense.InRuns(len(offers), p.buses+2*len(p.uses), func(from, to int) {
+	dense.InRuns(len(supplies), p.buses+2*len(p.uses), func(from, to int) {
 		for k := from; k < to; k++ {
-			v, column, root := offers[k].shiftFactors, columns.Row(k, 0, n), math.Sqrt(slopes[k])
+			v, column, root := supplies[k].shiftFactors, columns.Row(k, 0, n), math.Sqrt(supplies[k].slope)
 			skipped := p.buses + lines - len(v)
 			if skipped < p.buses {
 				dense.AddScaled(column[skipped:], root, v[:p.buses-skipped])
@@ -85,9 +80,12 @@ func (b *barrier) respond(i int) {
 					column[p.buses+u.limit] -= root * u.weight * v[at]
 				}
 			}
+			for r, perMW := range supplies[k].covers {
+				column[p.buses+p.requirements[r].limit] = root * perMW
+			}
 		}
 	})
-	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, columns, columns, len(offers), n)
+	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, columns, columns, len(supplies), n)
 	for r, index := range p.limits {
 		if l, row := b.limits[index], p.response[(p.buses+r)*p.stride+p.buses:]; l.home == i {
 			row[r] += l.give() + l.over.give() + leastGive
@@ -98,6 +96,58 @@ func (b *barrier) respond(i int) {
 			}
 		}
 	}
+}
+
+// A supply answers to its price along a straight line.
+type supply struct {
+	shiftFactors []float64
+	covers       []float64 // what each MW gives to each of its part's requirements, if to any
+	slope        float64
+}
+
+// plainSupplies are those of a part's offers that are in no block, less those of so many that its mesh has summed.
+func (b *barrier) plainSupplies(p *part, summed int) (list []supply) {
+	for k := range p.offers {
+		o, own, last := &p.offers[k], &b.bids[p.first+k], len(list)-1
+		switch {
+		case own.inBlock:
+		case own.awarded:
+			covers := make([]float64, len(p.requirements))
+			for r, u := range p.requirements {
+				covers[r] = -o.uses.On(u.row)
+			}
+			list = append(list, supply{o.shiftFactors, covers, o.slope})
+		case k < summed:
+		case last >= 0 && list[last].covers == nil && sameList(o.shiftFactors, list[last].shiftFactors):
+			list[last].slope += o.slope
+		default:
+			list = append(list, supply{o.shiftFactors, nil, o.slope})
+		}
+	}
+	return list
+}
+
+// blockSupplies has one for the output of each block, with the awards that move along with that. What the
+// awards do besides concerns only the requirements, and goes straight into the response.
+func (p *part) blockSupplies() (list []supply) {
+	var square, scratch []float64
+	ports := 1 + len(p.requirements)
+	covers := make([]float64, len(p.blocks)*(ports-1))
+	for n, x := range p.blocks {
+		square, scratch = x.response(p.requirements, square, scratch)
+		s := supply{x.shiftFactors, covers[n*(ports-1):][:ports-1], square[0]}
+		if s.slope > 0 {
+			dense.AddScaled(s.covers, 1/s.slope, square[1:ports])
+			list = append(list, s)
+		}
+		for r, u := range p.requirements {
+			row := p.response[(p.buses+u.limit)*p.stride+p.buses:]
+			for c := r; c < len(p.requirements); c++ {
+				row[p.requirements[c].limit] += square[(1+r)*ports+1+c] - s.slope*s.covers[r]*s.covers[c]
+			}
+		}
+	}
+	return list
 }
 
 // offerWork is what one offer's shift factors take in respond.
@@ -116,7 +166,9 @@ func (b *barrier) respondInMesh(i int, placed *placing) {
 	m, p := b.problem, &b.parts[i]
 	slopes, pushes := make([]float64, placed.Mesh.Nowhere()+1), make([]sparse.Push, 0, len(p.uses))
 	for k, bus := range placed.Buses {
-		slopes[bus] += p.offers[k].slope
+		if own := &b.bids[p.first+k]; !own.inBlock && !own.awarded {
+			slopes[bus] += p.offers[k].slope
+		}
 	}
 	for _, u := range p.uses {
 		if u.row >= m.FirstLine[0] {

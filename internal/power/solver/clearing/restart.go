@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// restart moves an auction to where a barrier has ended, and reports whether it could. The offers are then too near
-// their margins for the multipliers to say what is taken of them, so the point says that.
-func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
+// restart moves an auction to where a barrier has ended, if it can, and returns the width for the next stage. The offers
+// are then too near their margins for the multipliers to say what is taken of them, so the point says that.
+func (a *auction) restart(limit int64, endGap float64) (width float64, ok bool) {
 	a.wakeAll()
 	b, p := newBarrier(a), a.point
 	if !b.run(limit, endGap) {
@@ -18,9 +18,13 @@ func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
 	clear(p.FineMultipliers)
 	for n, l := range b.limits {
 		switch g := groupOf(a.problem, l.row); {
+		case n < len(a.problem.Roots) && l.over.mw > l.over.price:
+			p.Multipliers[l.row] = -l.floor
 		case g < 0 && l.over.mw > l.over.price:
 			p.Multipliers[l.row] = l.side * a.problem.Rows[l.row].Ceiling
-		case l.price > l.mw || n < len(a.problem.Roots):
+		case n < len(a.problem.Roots) && l.mw > l.price:
+			p.Multipliers[l.row] = l.floor
+		case l.price > l.mw:
 			p.Multipliers[l.row] = l.side * (l.floor + min(l.price, l.over.priceCap))
 		}
 	}
@@ -30,8 +34,8 @@ func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
 		}
 	}
 	b.partTwins(p.Multipliers)
-	for k := range a.problem.FirstBid[len(a.problem.In)] {
-		if len(a.offers[k].uses) == 0 {
+	for k := range a.bids() {
+		if a.offers[k].link == nil || k >= b.firstLoss() {
 			p.TakenMW[k] = b.bids[k].takenMW
 		}
 	}
@@ -39,7 +43,11 @@ func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
 	a.active = nil
 	a.unlistAll()
 	a.addRows(a.startingRows())
-	return b.gap, true
+	width = widthPerGap * b.gap
+	if b.finishing {
+		width = max(width, finishedWidth)
+	}
+	return min(ordinaryWidth, width), true
 }
 
 // fillGroup scales a group's multipliers to its cap.
@@ -62,12 +70,12 @@ func (b *barrier) partTwins(multipliers []float64) {
 	}
 	m := b.problem
 	probedMW := b.flows(func(k int) float64 { return math.Sin(float64(k)) }) // any amounts that have no pattern
-	flowsMW := b.flows(func(k int) float64 { return b.bids[k].takenMW })
+	flowsMW := b.takenFlowsMW()
 	var priced []twin
 	for j := len(m.Roots); j < len(m.Rows); j++ {
 		if multipliers[j] != 0 && !m.HasEntry(j) {
 			l := b.newLimit(j, math.Copysign(1, multipliers[j]))
-			priced = append(priced, twin{j, l.side, l.side * probedMW[j], l.side*(flowsMW[j]+b.baseMW[j]) - l.highMW})
+			priced = append(priced, twin{j, l.side, l.side * probedMW[j], l.side*flowsMW[j] - l.highMW})
 		}
 	}
 	slices.SortFunc(priced, func(x, y twin) int { return cmp.Or(cmp.Compare(x.probeMW, y.probeMW), x.row-y.row) })

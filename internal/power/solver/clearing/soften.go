@@ -7,8 +7,8 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 )
 
-// approach brings an auction near its answer. One that has pairs, or very many bids, turns to easier markets when some hundreds
-// of steps have not ended it, or sooner if it is swamped. Only work decides that, so no region can switch the stages off by what it bids.
+// approach brings an auction near its answer. It turns to easier markets when some hundreds of steps have not ended it,
+// or sooner if it is swamped. Only work decides that, so no region can switch the stages off by what it bids.
 func (a *auction) approach(limit int64) {
 	m := a.problem
 	ends := func(work int64) bool {
@@ -19,7 +19,7 @@ func (a *auction) approach(limit int64) {
 	}
 	rows := float64(len(a.active)) / ordinaryRows
 	if size := max(rows*rows, float64(a.surveyWork)/ordinarySurvey+float64(len(a.plants))/doublingPlants); size > 1 && !a.swamped() {
-		if ends(min(int64(float64(m.DirectWork)*(size-1)), (limit-m.Work)/4)) {
+		if ends(min(int64(float64(m.DirectWork)*(size-1)), (limit-m.Work)/4, a.barrierWork())) {
 			return
 		}
 	}
@@ -73,30 +73,30 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	a.noteTaken()
 	if !a.swamped() {
 		begin()
-		if !a.growsCrowded(limit) {
+		if !a.outstays(limit) {
 			return width
 		}
 		a.noteTaken()
 	}
-	if gap, ok := a.restart(limit, lastGap); ok {
-		width = min(ordinaryWidth, widthPerGap*gap)
+	if narrower, ok := a.restart(limit, lastGap); ok {
+		width = narrower
 	}
 	begin()
 	a.iterate(limit, check.AdmitMW)
 	return width
 }
 
-// growsCrowded clears a stage, unless it finds on the way that the stage is crowded.
-func (a *auction) growsCrowded(limit int64) bool {
-	for m := a.problem; ; {
-		until := limit
-		if len(a.offers) > crowdedOffers {
-			until = min(limit, m.Work+max(m.DirectWork, surveysPerLook*a.surveyWork))
-		}
+// outstays clears a stage, unless it finds on the way that the stage is crowded, or has cost as much as a barrier would.
+// So the slower method never has more than the work of the other, and no clock has a say.
+func (a *auction) outstays(limit int64) bool {
+	m := a.problem
+	end := m.Work + a.barrierWork()
+	for {
+		until := min(limit, end, m.Work+max(m.DirectWork, surveysPerLook*a.surveyWork))
 		if a.iterate(until, check.AdmitMW) || m.Work >= limit || a.iterations == 0 {
 			return false
 		}
-		if a.crowded() {
+		if m.Work >= end || len(a.offers) > crowdedOffers && a.crowded() {
 			return true
 		}
 	}
@@ -106,7 +106,7 @@ func (a *auction) growsCrowded(limit int64) bool {
 func (a *auction) crowded() bool {
 	const perOffer = 28
 	most := max(crowdedOffers, perOffer*len(a.offers)/max(1, len(a.active))) - a.countMarginal()
-	return !a.problem.Fine && len(a.plants) == 0 && (most < 0 || a.sampleGaps()(most) < ordinaryWidth/2)
+	return !a.problem.Wide && (most < 0 || a.sampleGaps()(most) < ordinaryWidth/2)
 }
 
 // swamped reports whether a barrier would be sooner: the market is so large that steps are dear, and it is still far from clearing.
@@ -114,7 +114,7 @@ func (a *auction) swamped() bool {
 	const manyActive, manySums, manyOffers = 300, 2000, 60_000
 	const farMW, farRows, swampingMW = 0.1, 500, 2000
 	m := a.problem
-	if m.Fine || len(a.active) < manyActive && len(m.Pairs) < manySums && (len(a.offers) < manyOffers || len(a.plants) > 0) {
+	if m.Wide || len(a.active) < manyActive && len(m.Pairs) < manySums && len(a.offers) < manyOffers {
 		return false
 	}
 	a.survey()
@@ -134,7 +134,7 @@ func (a *auction) swamped() bool {
 			rows, totalMW = rows+1, totalMW-mw
 		}
 	}
-	return rows >= farRows || totalMW >= swampingMW && len(a.plants) == 0 // a barrier leaves the prices of reserve where they are
+	return rows >= farRows || totalMW >= swampingMW
 }
 
 func (a *auction) noteTaken() {
@@ -167,6 +167,12 @@ func (a *auction) widen(slopes []float64, width float64) {
 			o.slope = min(slope, min(o.highMW-o.lowMW, softMW)/width)
 		}
 		o.lift += (1/o.slope - 1/slope) * a.point.TakenMW[k]
+	}
+	// The flat offers' damping would hide a limit or an island that the softened ones hardly move, and Newton's steps would crawl there.
+	if width > 0 {
+		a.damp(leastSoftDamping)
+	} else {
+		a.damp(leastDamping)
 	}
 }
 

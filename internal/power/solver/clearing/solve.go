@@ -34,13 +34,11 @@ func metered(m *market.Problem, isAuction bool, try func() *market.Point) *marke
 func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *auction {
 	m.Fine = m.Stiff
 	a := &auction{problem: m, point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
-	a.damping, a.iterations = leastDamping, iterationsPerOffer*len(a.offers)+leastIterations
+	a.iterations = iterationsPerOffer*len(a.offers) + leastIterations
 	if !m.Wary {
 		a.iterations *= 2
 	}
-	for k := range a.bids() {
-		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
-	}
+	a.damp(leastDamping)
 	a.meanFactors, a.placings = meanFactors(a.offers), placingsOf(m)
 	a.workspace = &factors.workspace
 	a.cells, a.watch.columns, a.watch.plants = a.cells[:0], nil, nil
@@ -51,6 +49,7 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	}
 	a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
 	dense.Together(m.PassNs()*len(m.Lossy), a.sortOffers, a.startLosses)
+	a.findIslands()
 	start := a.startingRows()
 	rows := max(1, len(start), len(m.Pairs)/3) // about so many will be active
 	columns := min(max(WatchedColumns, watchedCells/rows), mostWatched)
@@ -135,6 +134,7 @@ func (a *auction) run() *market.Point {
 			enough = check.IssuedExcess / 2.0
 		}
 		if fault <= enough && drift <= check.IssuedExcess/2.0 {
+			a.point.Sound = true
 			break
 		}
 	}
@@ -156,7 +156,7 @@ func (a *auction) startingRows() []int {
 	var start []int
 	for j, multiplier := range a.point.Multipliers {
 		switch g := groupOf(a.problem, j); {
-		case a.problem.IsRoom(j):
+		case a.problem.IsRoom(j) || a.clearsApart(j):
 		case multiplier == 0 || math.Abs(multiplier) == m.Rows[j].Ceiling || g >= 0 && a.keys[g] == j:
 		case len(start) < model.MaxWorkingSet || g >= 0 && a.keys[g] != noKey:
 			start = append(start, j)

@@ -156,13 +156,18 @@ func (s *sprint) step() bool {
 	if !s.partial {
 		size = 0
 	}
-	if s.drift > 0 && s.drift+size > s.radius {
+	// No listed offer answers to a coasting step, so their prices say nothing of the others'.
+	blind := s.coasting && s.partial
+	if s.drift > 0 && (blind || s.drift+size > s.radius) {
 		moved, known := s.catchUp()
 		s.resetWatch()
 		if moved {
 			return known
 		}
 		length, blocker, _ = s.plan(direction, longest)
+	}
+	if blind {
+		return s.leap(direction, longest, 0)
 	}
 	if size > s.radius {
 		return s.leap(direction, longest, size)

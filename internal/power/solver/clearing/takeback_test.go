@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/dense"
@@ -60,6 +61,23 @@ func TestATakeBackHasTheSameBitsOnAnyNumberOfCores(t *testing.T) {
 		}
 		if !slices.Equal(find(1), find(8)) {
 			t.Error("the take-back depends on the number of cores")
+		}
+	})
+}
+
+func TestATakeBackStopsWhenItsTimeIsUp(t *testing.T) {
+	eachClosingPoint(t, 1000, func(m *market.Problem, p *market.Point) {
+		spend := func(limit time.Duration) (time.Duration, bool) {
+			m.Meter = &market.Meter{Limit: limit}
+			_, ok := TakeBack(m, p, NewShiftFactors())
+			return m.Meter.Spent, ok
+		}
+		needed, _ := spend(time.Hour)
+		if spent, ok := spend(1); ok || spent >= needed {
+			t.Errorf("with no time left, it worked for %v of %v, and ok is %v", spent, needed, ok)
+		}
+		if _, ok := spend(needed); !ok {
+			t.Error("it gives up though it has the time")
 		}
 	})
 }

@@ -109,3 +109,18 @@ func TestEasierMarketsLeadToTheSameAnswer(t *testing.T) {
 		t.Errorf("only %d pairs were overloaded", overloaded)
 	}
 }
+
+func TestAPointThatHasFailedGetsNoTakeBack(t *testing.T) {
+	iv := biddingPool(t).solve(t, congested())
+	leader := NewSolver(iv.leader.Penalties)
+	m, err := leader.market(iv.inputs[iv.final-1])
+	if err != nil || m.Factorise() != nil {
+		t.Fatal("the last round has no market")
+	}
+	p := m.NewPoint()
+	m.Flow(p)
+	before := leader.Worked()
+	if u := leader.updateIfSound(m, p); u != nil || !m.BidsMayClose(p) || leader.Worked() != before {
+		t.Errorf("a point with no prices took %v, and issued is %v", leader.Worked()-before, u != nil)
+	}
+}
