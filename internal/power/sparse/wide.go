@@ -146,11 +146,19 @@ func (v Vector) Drain(edges []Edge, potential Vector) {
 		Drain(v.Coarse, edges, potential.Coarse)
 		return
 	}
-	// What each sum loses is gathered in the fine parts, and given back once at the end. No edge then waits for the last.
-	coarse, fine := v.Coarse, v.Fine
-	if fine == nil {
-		fine = make([]float64, len(coarse))
+	sums := v
+	if v.Fine == nil {
+		sums = NewVector(v.Coarse, true)
 	}
+	sums.gatherDrain(edges, potential)
+	for node := range sums.Coarse {
+		sums.Set(node, exactSum(sums.Coarse[node], sums.Fine[node]))
+	}
+}
+
+// gatherDrain leaves what each sum loses in the fine parts, so that no edge waits for the last. End it with a Plus: see Wide.Gather.
+func (v Vector) gatherDrain(edges []Edge, potential Vector) {
+	coarse, fine := v.Coarse, v.Fine
 	for _, e := range edges {
 		drop := exactSum(potential.Coarse[e.From], -potential.Coarse[e.To])
 		if len(potential.Fine) > 0 {
@@ -167,10 +175,6 @@ func (v Vector) Drain(edges []Edge, potential Vector) {
 		coarse[e.From], fine[e.From] = from.Coarse, fine[e.From]+(from.Fine-rest)
 		to := exactSum(coarse[e.To], flow)
 		coarse[e.To], fine[e.To] = to.Coarse, fine[e.To]+(to.Fine+rest)
-	}
-	for node := range coarse {
-		sum := exactSum(coarse[node], fine[node])
-		coarse[node], fine[node] = sum.Coarse, sum.Fine
 	}
 }
 

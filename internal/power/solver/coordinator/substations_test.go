@@ -47,3 +47,35 @@ func TestSubstationsAtTheEndsOfTiesCostNoRegionItsData(t *testing.T) {
 		}
 	}
 }
+
+// A priced breaker pulls on its ends by 1e20, which leaves even fine parts too few digits for the lines beside it.
+func TestFullBreakersAtTheEndsOfTiesCostNoRegionItsData(t *testing.T) {
+	t.Parallel()
+	for seed := range longtest.Choose[int64](1, 4) {
+		w, err := synth.Generate(synth.Options{Buses: 1000, Regions: 40, Intervals: 1, Seed: 1 + seed, Market: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Market.Contingencies = grid.Contingencies{}
+		data, isBreaker := gridtest.WithSubstations(w.Regions(1)), map[int]bool{}
+		for i, r := range data {
+			for l := range r.Lines {
+				if b := &r.Lines[l]; b.MWPerRad == grid.BreakerMWPerRad {
+					b.LimitMW, isBreaker[b.ID] = 400, true
+				}
+			}
+			data[i] = r.Under(w.Market, nil)
+		}
+		p := newTestPool()
+		p.method.Bids, p.unjudged = true, true
+		iv, priced := p.solve(t, data), 0
+		for branch, shadow := range iv.dispatch.Shadow {
+			if isBreaker[branch] && shadow != 0 {
+				priced++
+			}
+		}
+		if iv.disclosed() || priced == 0 {
+			t.Errorf("seed %d: %d breakers have a price, and disclosed is %v", seed, priced, iv.disclosed())
+		}
+	}
+}
