@@ -85,3 +85,43 @@ the exact count of bridges. Our first check took breakers as lines of 1e10 in or
 
 Two costs remain. The bound on far outages says nothing about a breaker that is a tie or joins boundary buses, so every region is shown those. And a proof has too few digits for a stiff branch's factors:
 witnesses and agents refuse a false one, but the leader is not named for it.
+
+## Node-breaker detail at scale
+
+With a ring of breakers in 1% of the substations of a 10,000-bus grid, every interval ended in the central solve. So every region disclosed its data, with nobody lying.
+The first study blamed the weight of 1e18, since 1e14 never failed, and proposed to merge what breakers join before forming the equivalent.
+
+### The cause was two sums
+
+The auction's failure said "a bid is not taken as its price asks", but that was only the worst of equations that all held, at 0.004 of its tolerance.
+What failed was `takenDrift`, by 30 to 80,000 tolerances. A closing round needs a flat offer's price to about 1e-17, and two sums lost that.
+
+| sum | what it lost | cure |
+| --- | --- | --- |
+| `Vector.Drain`, with no price on a breaker | The breaker's whole flow lay in the fine parts, which are added as plain floats. Its two ends lost different amounts, about 1e-12, and the next solve spread that over the network. | One line: the difference is normalised first. |
+| `exactPrices`, with a price on a breaker | The pull is 1e20, so even 32 digits keep the lines beside it only to 1e-12. | `sparse.Balance` adds a stiff edge's whole grains apart, where they cancel exactly. |
+
+A cap on the weight would have hidden the first, and by the arithmetic only shrunk the second. The study's workloads rate no breaker, so they do not show that one. We found it by rating them.
+
+### The time
+
+These are processor seconds for five intervals of `25k+breakers=100+switch=10` with a witness, which has 60,476 nodes. The bare grid takes 17 to 19.
+
+| after | seconds | why |
+| --- | --- | --- |
+| the first cure | 88 | Each breaker between boundary buses took a solve with fine parts on the whole skeleton, at every party, after each switching. It kept a number for every bus, and was near to every region. |
+| exact trails | 32 | Only the removals that merge a substation take fine parts (`ReduceHeavy`). What is left is an ordinary line's pull, so a breaker has a trail and a near list like any line. |
+| the same for the leader's solves | 31 | Its shift factors are solved eight at a time again. |
+
+At 1% and 10% of the substations of 10,000 buses, five intervals take 3.7 to 4.6 s, where the bare grid takes about 4. At 100% they take 7 to 9.
+
+### Why we did not merge in the equivalent
+
+So the merging is done inside each solve, and no message has changed. Merging before the equivalent is formed would also halve the largest report, which is 27 kB against 12 in a calm interval.
+We did not build it, for three reasons. A breaker's flow would then depend on the angles beyond its substation's ties, which no line's terms can name.
+A switching would change the list of boundary buses, which stand-ins and enrolments rely on. And a breaker that is a tie would still need all that is here.
+
+### What is left
+
+A breaker between boundary buses that is itself a single contingency still takes three solves on the whole skeleton after each switching.
+With 10% of the substations of 10,000 buses so listed, five intervals take 14 s. We did not try that at 100%.
