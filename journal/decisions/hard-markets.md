@@ -5,7 +5,7 @@
 At 70,000 buses in 400 regions, three kinds of day ended in the central solve with nobody lying: a storm, a fall of every rating by a quarter, and a shortage in a market with
 ramps, reserves and losses. Each such interval took 19 to 32 s on three busy cores, and every region disclosed its data.
 
-The plan was to add a second method for when the auction fails. We first saved each round's market, and replayed it alone. **Half of the failures were not the auction's.**
+The plan was to add a second method for when the auction fails. We first saved each round's market, and replayed it alone. **Three kinds of failure were not the auction's.**
 It had cleared the market, and a check then turned the honest result down.
 
 ## Three checks that refused honest rounds
@@ -16,7 +16,7 @@ It had cleared the market, and a check then turned the honest result down.
 | A region left the rooms' prices out of a plant's tilted price, though the leader counts them. It then never converged, and the rounds ran on for ten steps. | The same, with reserves. The first fault hid it. |
 | A room's price was held to the ceiling, though a room never gives way. | A storm leaves an island at the ceiling, and a plant there earns more than that. |
 
-Small tests had the first two all along. They checked the answer, which the central solve gets right, and not how it was reached. The new tests ask that nobody discloses.
+A small test had the first all along. It checked the answer, which the central solve gets right, and not how it was reached. The new tests ask that nobody discloses.
 
 ## The auction
 
