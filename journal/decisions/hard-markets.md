@@ -28,17 +28,17 @@ Work is in 10⁹ counted multiplications, which is the same on every machine. On
 | storm, 638 islands | over 11, and failed | 1.6 |
 | congestion, first round | 3.0 | 2.1 |
 | congestion, second round | 12.3 | 6 to 7 |
-| congestion, from no multipliers | 12.8 | 3.8 |
+| congestion, from no multipliers | 12.8 | 10.3 |
 | the whole market, calm | 5.4 | 0.9 |
 | the whole market, the shortage | 8.3 | 1.6 |
-| the bare grid, calm | 0.25 | 0.28 |
+| the bare grid, calm | 0.25 | 0.24 |
 
 What each change gains by itself is the cost of taking it out again:
 
 | without | effect |
 | --- | --- |
 | islands cleared apart | The storms take 1.8 and 4.6. |
-| steps along the free direction | The first storm takes 3.4, and congestion from no multipliers 12.3. The calm bare grid takes 0.24. |
+| steps along the free direction | The first storm takes 3.4. |
 | a barrier that finishes | Congestion takes 2.6, 9.4 and 8.1. |
 | reserves and losses in the barrier | The shortage takes 8.7. Its barrier ended at the wrong prices, and the auction took 2,100 steps from there. |
 | damping for the softened slopes | The storm's second round crawled until its work ran out. With it, that takes 1.5. The rows above were measured before this. |
@@ -49,6 +49,8 @@ So each small island's price is found by an exact search along its own offers, w
 
 **The free direction.** Twin limits and idle islands are out by watts, and mend only when a multiplier has moved by thousands of dollars. Conjugate gradients found that move in three steps, and
 its impurities threw offers off the margin. Two passes of inverse iteration purify it. Our first version could go on along a direction that was only rounding, and a test of close twins caught that.
+It is taken only once the auction has turned to easier markets. Taken always, it cost the calm grid a sixth more, and changed the last digits of every small market.
+With those digits, the test of a long chain of absences met a refusal that the old code also meets, ten turns later. That fault is still open: `docs/known-issues.md` has it.
 
 **The barrier.** A plant's rooms are removed inside the plant, so the fronts see one offer. Requirements are limits that pass up through the fronts. Losses are mended between steps, since a step changes them by only a few hundredths.
 A breaker counts as a very short line in the fronts, and the misfits are measured on the true network. Before, a pool with one breaker had no barrier at all.

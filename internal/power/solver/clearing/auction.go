@@ -61,6 +61,7 @@ type auction struct {
 	exact            bool    // lifts are measured with all their digits, which the first pass does without
 
 	last       *stride // nil unless the pattern is the same as then
+	softened   bool    // it has turned to easier markets
 	coasting   bool    // the step at hand takes a freeDirection
 	coasted    bool    // the last did, and went far
 	iterations int     // how many more it may take

@@ -13,7 +13,7 @@ func (a *auction) heading() (direction []float64, longest float64) {
 	// The first step on a new pattern is at most Newton's. A longer one would overshoot the
 	// breaches that it can mend, and push offers off the margin, time after time.
 	direction, longest = a.direction(), math.Inf(1)
-	if a.last != nil || a.coasted {
+	if a.softened && (a.last != nil || a.coasted) { // an auction that ends sooner would lose more by this than it gains
 		if free := a.freeDirection(direction); free != nil {
 			a.last, a.coasting = nil, true
 			return free, longest

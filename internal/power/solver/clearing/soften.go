@@ -35,6 +35,7 @@ func (a *auction) approach(limit int64) {
 // That is the proximal point method. Each stage narrows the offers, and the true slopes are back
 // afterwards. So the stages only choose where the true auction starts.
 func (a *auction) soften(limit int64) {
+	a.softened = true
 	slopes := make([]float64, a.bids())
 	for k := range slopes {
 		slopes[k] = a.offers[k].slope
