@@ -13,3 +13,6 @@ The steps still end at 5 kW, after 200,000 intervals, which is nearly two years 
 **Test.** `TestHeldOutputsThatPinALineAreNotRefusedAfterALongChainOfAbsences` in `internal/power/coordinator`, and `TestEveryStepOfRelaxationGivesRoomBeyondTheLast` in `internal/power/model`.
 
 **Cost.** Format 2 allows the fine steps. A round of format 1 is judged as before, and nothing changes for a chain of under 20. Replicas that all lie could already choose among the steps while a region is absent, and so which of two limits binds if they are under 5 kW apart. Between 4.8 and 5 kW they can now also make two such limits fit exactly.
+
+**Still open (R30).** Under ADMM one grid of 80 is refused at turn 35, where the steps are fine. Held outputs pin a line exactly, the rounds end in a close call, and the central solve finds the limits barely feasible.
+Which turn fails depends on the last digits. `TestAPinnedLineSurvivesAStillLongerChainOfAbsencesUnderADMM` shows it.
