@@ -156,9 +156,9 @@ func (p *plan) release() []*job {
 var (
 	brokenPromise = regexp.MustCompile(`FAILED (\w+):`)
 	// timePromises are the checks of check/run that a slow host can break.
+	// None may be about what a party signs: no delay excuses two headers for a round, or a vote before catching up.
 	timePromises = []string{
-		"keeps_going", "turns_end", "absent_only_if_away", "drill_is_faithful",
-		"recovers", "catches_up", "leads_in_turn", "lie_restarts_nothing",
+		"keeps_going", "turns_end", "absent_only_if_away", "drill_is_faithful", "recovers", "lie_restarts_nothing",
 	}
 )
 

@@ -174,3 +174,25 @@ panic: no
 		t.Errorf("it keeps\n%s", got)
 	}
 }
+
+func TestADisturbedPlayIsExcusedOnlyWhatLatenessExplains(t *testing.T) {
+	for output, wrong := range map[string]bool{
+		"seed 24: FAILED keeps_going: interval 3 was refused":                    false,
+		"seed 24: FAILED leads_in_turn: round 2 of interval 3 has two headers":   true,
+		"seed 24: FAILED catches_up: replica-2 gave Share before it caught up":   true,
+		"seed 24: FAILED keeps_going: late\nseed 24: FAILED one_outcome: forked": true,
+	} {
+		if breaksAnUntimedPromise(output) != wrong {
+			t.Errorf("%q counts: %v", output, !wrong)
+		}
+	}
+	for output, wrong := range map[string]bool{
+		"--- FAIL: TestRealTimePool (4.00s)":                           false,
+		"WARNING: DATA RACE":                                           true,
+		"=== RUN TestRealTimePool\nfatal error: concurrent map writes": true,
+	} {
+		if ofTests.isWrong(output) != wrong {
+			t.Errorf("%q counts: %v", output, !wrong)
+		}
+	}
+}

@@ -42,6 +42,8 @@ func (q *queue) performQuietly(j *job, cores []int) (took time.Duration, further
 		inFull := o.log == least.log
 		if inFull || o.err != nil && j.deadlines.isWrong(o.output) {
 			q.report.add(j, o)
+		} else if o.err != nil && i == len(plays)-1 { // the others have been printed
+			q.report.say("Not counted, since another play was less disturbed: %s", describe(j, o))
 		}
 		if o.err == nil && j.deadlines.judge != nil {
 			further = append(further, j.deadlines.judge(i+1, inFull))

@@ -59,7 +59,8 @@ func (c campaign) ranges() (all []string) {
 const sweepParts = 24
 
 // ofTests judges a play of Go's tests. Their messages do not tell lateness from a wrong answer, but a race is plain.
-var ofTests = &deadlines{seconds: 10, isWrong: func(output string) bool { return strings.Contains(output, "DATA RACE") }}
+// So is a fatal error of the runtime, which is how it reports a race on a map.
+var ofTests = &deadlines{seconds: 10, isWrong: regexp.MustCompile(`DATA RACE|(?m:^fatal error: )`).MatchString}
 
 // suites returns the jobs that compile each package's tests, and then lead to the jobs that run them.
 func (p *plan) suites() (jobs []*job) {
