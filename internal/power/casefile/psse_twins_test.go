@@ -166,3 +166,15 @@ func TestASectionThatIsLeftOutIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordThatIsTooWideIsRefused(t *testing.T) {
+	wide := strings.Repeat(",0", 1<<16)
+	for file, data := range map[string]string{
+		"case.raw":  string(rawFile(33, map[string]string{"switched": "1" + wide})),
+		"case.rawx": strings.Replace(rawxFile, "[[1]]", "[[1"+wide+"]]", 1),
+	} {
+		if _, err := casefile.Parse(file, []byte(data), casefile.RawOptions{}); !strings.Contains(fmt.Sprint(err), "far more than any") {
+			t.Errorf("%s: %v", file, err)
+		}
+	}
+}
