@@ -89,13 +89,14 @@ func TestAFileThatIsSlowToReadDoesNotHoldUpAnInterval(t *testing.T) {
 }
 
 func TestAStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // its clock is behind the kernel's, so every file has only just changed
+	synctest.Test(t, func(t *testing.T) {
 		const firstHalf = "interval,bus,mw\n1,1,80\n1,2,90\n2,1,81\n"
 		f := newFixture(t)
 		f.Expect(f.WriteLoads("1,1,80\n1,2,90\n"), nil)
 		f.Dispatch(1)
 		path := filepath.Join(f.Folder, "loads.csv")
 		f.PlaceFile("loads.csv", firstHalf)
+		sleepUntilWritten(t, path)
 		go func() {
 			time.Sleep(spool.PollEvery / 10)
 			_ = os.WriteFile(path, []byte(firstHalf+"2,2,91\nend\n"), 0o600)
@@ -106,11 +107,12 @@ func TestAStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
 }
 
 func TestAFirstStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // its clock is behind the kernel's, so every file has only just changed
+	synctest.Test(t, func(t *testing.T) {
 		const firstHalf = "interval,bus,mw\n1,1,80\n"
 		f := newFixture(t)
 		path := filepath.Join(f.Folder, "loads.csv")
 		f.PlaceFile("loads.csv", firstHalf)
+		sleepUntilWritten(t, path)
 		go func() {
 			time.Sleep(spool.PollEvery / 10)
 			_ = os.WriteFile(path, []byte(firstHalf+"1,2,90\nend\n"), 0o600)
@@ -139,4 +141,14 @@ func TestFilesPastALimitAreRefusedBriefly(t *testing.T) {
 		}
 	}
 	f.ExpectLoads(1, false, 11, 20)
+}
+
+// sleepUntilWritten brings the fake clock up to a file's date. From behind, the file would seem to be on a share
+// whose clock is ahead, and would be waited for even by a start that took other new files at once.
+func sleepUntilWritten(t *testing.T, path string) {
+	info, err := os.Stat(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Until(info.ModTime()))
 }
