@@ -1,6 +1,7 @@
 package internal
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -52,5 +53,15 @@ func TestKnownIssuesListEveryOpenBugAndNoOther(t *testing.T) {
 		if !slices.Contains(open, name) {
 			t.Errorf("docs/known-issues.md names %s, but no such test is expected to fail", name)
 		}
+	}
+}
+
+func TestTheReadmeCountsEachClassOfKnownIssues(t *testing.T) {
+	page, row := readText(t, "../docs/known-issues.md"), "|"
+	for _, class := range "LWSRNVE" {
+		row += fmt.Sprintf(" %d |", strings.Count(page, fmt.Sprintf("\n- **%c", class)))
+	}
+	if !strings.Contains(readText(t, "../README.md"), "\n"+row+"\n") {
+		t.Error("the README's table of known issues should have the row", row)
 	}
 }

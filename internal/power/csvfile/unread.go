@@ -16,8 +16,8 @@ const statusColumn = "status"
 
 // These match folded headings, with any question mark or unit after them.
 var (
-	statusHeading = regexp.MustCompile(`^(is)?(on|off|in|out|oos|[io]/s|(on|off)line|on/?off|(in|outof)?service|state?|mode|flag|` +
-		`(un)?(available|blocked|committed)|(in)?active|(en|dis)abled|running|stopped)(\?|\(.*\))?$`)
+	statusHeading = regexp.MustCompile(`^(is|unit|gen|link|op)?(on|off|in|out|oos|[io]/s|(on|off)line|on/?off|(in|outof)?service|state?|mode|flag|` +
+		`(un)?(avail(able|ability)?|blocked|commit(ted|ment)?)|outage|tripped|(in)?active|(en|dis)abled|running|stopped)(\?|\(.*\))?$`)
 	quantityHeading = regexp.MustCompile(`^(p|eco|upper|lower|marginal|offer|normal|emergency)?` +
 		`(min(imum)?|max(imum)?|low|high|[hl]sl|cap(acity)?|limit|rat(e|ing).?|cost|price|ramp|mw)(mw|output|power|limit|rate)?(\(.*\))?$`)
 )

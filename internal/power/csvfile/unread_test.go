@@ -128,6 +128,7 @@ func TestAStatusColumnIsNotDroppedForOneUnknownValue(t *testing.T) {
 	for _, column := range []string{
 		"state OUT ON ONREG", "state outage normal", "state Ohio", "stat 0 1 2", "staus 0 1 2", "service aus ein",
 		"on 0 1 2", "in 0 1 2", "flag 0 1 n/a", "mode OUT ON ONREG", "mode O/S I/S",
+		"unitstate OUT ON", "availability OUT IN", "outage 1 0", "commitment 0 1",
 	} {
 		cells := strings.Fields(column)
 		text := "interval,gen,pmin,pmax," + cells[0] + "\n"
