@@ -53,6 +53,9 @@ func TestALeaderHasNoSayInTheStandInOfALateFounder(t *testing.T) {
 		empty.Basis = basis
 		pooltest.WantError(t, open(g, empty, dispatch.Undispatched(2)), notAsSigned)
 	}
+	withPast := held
+	withPast.Past = new(dispatch.Undispatched(2))
+	pooltest.WantError(t, open(g, withPast, part), notAsSigned)
 	part.Outputs.LoadMW++
 	pooltest.WantError(t, open(g, held, part), notAsSigned)
 }
