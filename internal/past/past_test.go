@@ -226,18 +226,27 @@ func TestAnOldDispatchHasEachRegionInItsPlaceWhateverIsSigned(t *testing.T) {
 }
 
 func TestNothingCountsUnderARosterOfAnotherFormat(t *testing.T) {
-	old, live := pooltest.New(4, 2).InFormat(2), pooltest.New(4, 2)
-	if old.Miscomputation().VerifySigned(old.Pool) == nil || live.PastMiscomputation().VerifySigned(live.Pool) == nil {
-		t.Error("a proof passes")
-	}
-	oldParts, liveParts := old.NextDispatch().Parts, live.NextDispatch().Parts
-	for p, others := range map[*pooltest.Pool][]dispatch.Part{old: liveParts, live: oldParts} {
-		o := p.SaveAltered(func(parts []dispatch.Part) { copy(parts, others) })
-		if o.Verify(p.Pool) == nil {
-			t.Errorf("a dispatch of format %d passes", p.Pool.Format)
-		}
-		if _, err := document.ReadExcerpt(p.Pool, 3, wire.Encode(document.NewExcerpt(o, 3))); err == nil {
-			t.Errorf("an excerpt of format %d passes", p.Pool.Format)
+	formats := []int{2, 4, pool.NewestFormat}
+	for _, ofRoster := range formats {
+		for _, format := range formats {
+			p, parts := pooltest.New(4, 2).InFormat(ofRoster), pooltest.New(4, 2).InFormat(format).NextDispatch().Parts
+			o := p.NextDispatch()
+			o.Parts, o.Head.Parts = parts, dispatch.PartsTree(parts).Root()
+			o.Seal = p.Seal(o.Head)
+			o = p.Commit(o)
+			proof := p.Miscomputation()
+			if kind, isPast := map[int]byte{2: 2, 4: 5}[format]; isPast {
+				encoding := append([]byte{kind}, wire.Encode(p.PastMiscomputation())[1:]...)
+				proof = new(signed.Proof)
+				must(0, wire.Decode(encoding, proof))
+			}
+			_, errExcerpt := document.ReadExcerpt(p.Pool, 3, wire.Encode(document.NewExcerpt(o, 3)))
+			results := map[string]error{"proof": proof.VerifySigned(p.Pool), "dispatch": o.Verify(p.Pool), "excerpt": errExcerpt}
+			for what, err := range results {
+				if (err == nil) != (format == ofRoster) {
+					t.Errorf("under format %d, a %s of format %d gets %v", ofRoster, what, format, err)
+				}
+			}
 		}
 	}
 }

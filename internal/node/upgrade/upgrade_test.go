@@ -323,3 +323,12 @@ func TestOnlyAReplicaThatStoppedForTheSwitchHasNoVaultsToFetch(t *testing.T) {
 		data.Close()
 	}
 }
+
+func TestNoSummaryClosesALedgerOfFormat4(t *testing.T) {
+	p := pooltest.New(4, 2).InFormat(4)
+	p.Save()
+	a, err := draft(p, ledgerOf(1, p), ledgerOf(2, p), ledgerOf(3, p))
+	if err != nil || a.Closes != 0 {
+		t.Errorf("the switch closes at %d: %v", a.Closes, err)
+	}
+}

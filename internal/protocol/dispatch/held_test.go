@@ -110,3 +110,44 @@ func TestUndispatchedRegionHasNoFigures(t *testing.T) {
 	}, 3)
 	pooltest.WantError(t, o.Verify(p.Pool), "undispatched")
 }
+
+func TestAStandInIsRefittedForTheInterfacesThatItCouldLimit(t *testing.T) {
+	p := pooltest.New(7, 3)
+	amend := func(a *pool.Amendment) {
+		r := p.Pool.Current()
+		a.Version, a.Parent = r.Version+1, r.Hash
+		for _, m := range r.Agents {
+			a.Add(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(a.Digest())})
+		}
+		var err error
+		if p.Pool, err = p.Pool.Amend(a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	draw := func(interfaces ...grid.Interface) {
+		settings := p.Pool.Current().Settings
+		settings.Market = grid.Market{Penalties: grid.DefaultMarket().Penalties, Interfaces: interfaces}
+		amend(&pool.Amendment{Settings: &settings})
+	}
+	over := func(id, region int) grid.Interface {
+		return grid.Interface{ID: id, Branches: p.Pool.Current().Member(pool.Agent(region)).Territory.Lines[:1]}
+	}
+	unshared, own, anothers := over(1, 1), over(2, 4), over(3, 6)
+	amend(&pool.Amendment{Remove: []int{1}})
+	draw(unshared, own, anothers)
+	last := p.Save()
+	for name, c := range map[string]struct {
+		left   []grid.Interface
+		refits bool
+	}{
+		"another's":            {[]grid.Interface{unshared, own}, false},
+		"its own":              {[]grid.Interface{unshared, anothers}, true},
+		"one that is nobody's": {[]grid.Interface{own, anothers}, true},
+	} {
+		draw(c.left...)
+		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{4})
+		if holding.Needs(4, last.Last()).Signed != c.refits {
+			t.Errorf("once %s is gone, it is refitted: %v", name, !c.refits)
+		}
+	}
+}

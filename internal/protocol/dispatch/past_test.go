@@ -72,6 +72,10 @@ func TestNothingOldIsShownOfADispatchOfToday(t *testing.T) {
 	withPart.Past = new(last.Parts[1].AsFormat3or4(false))
 	pooltest.WantError(t, open(g, withPart, part), notAsSigned)
 
+	withNone := held
+	withNone.Basis = &dispatch.Basis{Key: held.Basis.Key}
+	pooltest.WantError(t, open(g, withNone, part), notAsSigned)
+
 	// Refit would read the old one in place of the one that was signed.
 	held.Basis.Past, _ = hex.DecodeString(standInOfFormat4)
 	held.Basis.Past[lastDigit]++
@@ -80,5 +84,12 @@ func TestNothingOldIsShownOfADispatchOfToday(t *testing.T) {
 		t.Fatal(err)
 	}
 	held.StandIn = *standIn
+	pooltest.WantError(t, open(g, held, part), notAsSigned)
+}
+
+func TestNothingOldIsShownOfALateFounder(t *testing.T) {
+	p := pooltest.New(4, 3)
+	g, held, part := refitted(t, p, p.EnrolStandIn(2))
+	held.Past = new(part.AsFormat3or4(false))
 	pooltest.WantError(t, open(g, held, part), notAsSigned)
 }

@@ -45,3 +45,24 @@ func TestOnlyAUnitThatMayBeLostHasItsOwnPrice(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandInIsRefittedIfItLacksWhatALostUnitNeeds(t *testing.T) {
+	for _, c := range []struct {
+		was, is []int
+		refits  bool
+	}{
+		{nil, []int{12}, true},
+		{[]int{12}, []int{11, 12}, true},
+		{[]int{11}, nil, true},
+		{[]int{12}, nil, false},
+		{[]int{11}, []int{11, 12}, false},
+	} {
+		p := stationsLosing(c.was...)
+		last := p.Open().Save()
+		p.SetMarket(losingGens(c.is...))
+		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{1})
+		if refits := holding.Needs(1, last.Last()).Signed; refits != c.refits {
+			t.Errorf("from %v to %v, region 1 is refitted: %v", c.was, c.is, refits)
+		}
+	}
+}

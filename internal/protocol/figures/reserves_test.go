@@ -79,6 +79,8 @@ func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
 		"swapped products":           {false, func(r R) { slices.Reverse(r.Products) }},
 		"a dropped product":          {false, func(r R) { r.Products = r.Products[:1] }},
 		"newly nested products":      {false, func(r R) { r.Products[1].CountsToward = []int{1} }},
+		"another direction":          {false, func(r R) { r.Products[0].Direction = grid.Down }},
+		"another time to deliver":    {false, func(r R) { r.Products[0].Minutes++ }},
 		"a new zone at the end":      {true, func(r R) { r.Zones = append(r.Zones, []int{1, 2}) }},
 		"a new product to serve": {true, func(r R) {
 			r.Products = append(r.Products, grid.Product{Direction: grid.Up})

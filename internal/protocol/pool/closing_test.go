@@ -56,3 +56,14 @@ func TestTheConsentsToASwitchCoverItsClosing(t *testing.T) {
 		t.Error("two refusals may cover one interval")
 	}
 }
+
+func TestWithNoEnrolledStandInTiesCountAsOpenOnlyAfterFormat1Or2(t *testing.T) {
+	for format, open := range map[int]bool{2: true, 3: false} {
+		p := pooltest.New(4, 2).InFormat(format)
+		p.Save()
+		p.Upgrade()
+		if p.Pool.Current().DeclaresTiesOpen(1) != open {
+			t.Errorf("after format %d, whether they count as open should be %v", format, open)
+		}
+	}
+}

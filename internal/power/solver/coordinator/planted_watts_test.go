@@ -113,3 +113,14 @@ func TestALeaderPlantsNoWattsInATakeBack(t *testing.T) {
 		})
 	})
 }
+
+func TestTwoCentralSolvesAgreeOnTheShadowPriceOfEachSum(t *testing.T) {
+	priced := func(shadow float64) *model.Update {
+		var s model.Slice
+		s.Sums = []model.PricedSum{{Shadow: shadow}}
+		return &model.Update{Slices: []model.Slice{s}}
+	}
+	if !sameSolve(priced(5), priced(5.0001)) || sameSolve(priced(5), priced(5.01)) {
+		t.Error("they must agree to a tenth of a cent")
+	}
+}

@@ -56,6 +56,10 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 		}},
 		{"moves too much", func(x *inside) { x.Back.Untilted, x.units[0].Rise, x.BackMW[0] = true, 1e-4, 0.02 }},
 		{"as its price asks", func(x *inside) { x.Back.Untilted, x.BackMW[0] = true, x.BackMW[0]+3e-5 }},
+		{"does not move", func(x *inside) { // a unit that may have awards goes by its plant's prices, and not by its bus's
+			x.units[0].Coupling = &interior.Coupling{Plant: &interior.Plant{Units: []int{0}, Pieces: []int{0}}}
+			x.BackMW[0] += 3e-5
+		}},
 		{"misstates what it moves on branch 3", func(x *inside) { x.Sums[1].Back.PartsMW[0] /= 2 }},
 		{"misstates what it moves on branch 3", func(x *inside) { x.Sums[1].Back = nil }},
 		{"overloads branch 3", func(x *inside) { // as if the line were full the other way, and had no price
