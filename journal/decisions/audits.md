@@ -131,6 +131,6 @@ The next dispatch keeps an agent's draw if its figures are the same.
 An absent region is held to every N-1 pair, unless it is [absurd and left unguarded](../../docs/model.md#absent-regions), which the dispatch shows. Only witnesses check that this was needed, and the listed overloads that involve another region.
 
 An absent region cannot check its own part. The leader and every witness do, so within the assumptions nothing is left to chance.
-Each agent also [audits a few](../../docs/protocol.md#who-checks-an-absent-region) at random, and one honest auditor stops the seal. So **if most replicas are compromised, the guarantee for an absent region is a probability.**
+Each agent also [audits a few](../../docs/absence.md#who-checks-an-absent-region) at random, and one honest auditor stops the seal. So **if most replicas are compromised, the guarantee for an absent region is a probability.**
 In any pool, the chance that no honest agent audits a wronged region is at most one in a million for one dispatch, and a few in a million for all the tries of one interval.
 With 13 of 40 absent and 13 dishonest it is 7 × 10⁻⁸, and for a single small region it is nil. No try is quiet: each lists regions as absent, and an auditor logs a wrong part.

@@ -85,10 +85,10 @@ gone. The rest was the restarted replica's detours and vault pages. One copy for
 
 **The final round.** In a round that may be the last, each agent's report also holds its outputs and prices, its signature on them (an **endorsement**), and a fresh MuSig2
 nonce. Every replica puts those parts together as the dispatch, at the same time. The leader sends the witnesses only its header, and a witness whose own dispatch has another digest asks for the leader's.
-The leader shares out the agents' copies, all but the [large](../../docs/protocol.md#large-reports), among the replicas that keep up. It sends a witness's share itself if that is 0.15 s behind its own. An agent gives its share of the seal only before the deadline, and only if its own part is feasible and optimal, given its
+The leader shares out the agents' copies, all but the [large](../../docs/absence.md#large-reports), among the replicas that keep up. It sends a witness's share itself if that is 0.15 s behind its own. An agent gives its share of the seal only before the deadline, and only if its own part is feasible and optimal, given its
 own data and its neighbours' boundary values under the same digest. The replicas check every border more strictly, so an honest agent need not decline what they have passed.
 
-The header names the sum of the nonces, which witnesses check, so a bad share is its sender's fault. That agent is [left out](../../docs/protocol.md#who-is-left-out),
+The header names the sum of the nonces, which witnesses check, so a bad share is its sender's fault. That agent is [left out](../../docs/absence.md#who-is-left-out),
 and the leader makes a second dispatch without it. A nonce signs once, so that takes one more ordinary round.
 
 An ordinary round has five steps:

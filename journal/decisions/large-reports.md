@@ -12,7 +12,7 @@ behind everything else, never got through, so its result could not be read.
 
 ## Decision
 
-**What is large crosses the agent's line once, and the replicas pass it on.** [protocol.md](../../docs/protocol.md#large-reports) has
+**What is large crosses the agent's line once, and the replicas pass it on.** [protocol.md](../../docs/absence.md#large-reports) has
 the rules. They are all in the state machines, so they need no knowledge of the line's rate, and the simulator runs them.
 Small messages still go to every replica, since that hides one slow link at no cost.
 

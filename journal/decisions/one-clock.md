@@ -65,7 +65,7 @@ two one agent could draw the other's bids at once. Rounds that repeat a settled 
 | --- | --- | --- | --- |
 | **ADMM rounds** | one straight-line model of all its supply, from offers that are blurred unless the price is near them | up to 50 | 5 to 25 |
 | **bids** | the offers that are near their bus's price or that want to move, and sums of the rest | 51 to 60 | 1 to 4 |
-| **a central solve** | all its data | 61; or at once if the market cannot be cleared, if converged bids end in a close call, or [time is short](../../docs/protocol.md#who-is-left-out) | 2 |
+| **a central solve** | all its data | 61; or at once if the market cannot be cleared, if converged bids end in a close call, or [time is short](../../docs/absence.md#who-is-left-out) | 2 |
 
 The count starts at 50, or at 47 from a cold start, when the regions know no prices (44 if the pool has a fixed window). If the pool's `method` is `admm` it starts at 0.
 It jumps to 50 once the ADMM rounds have all but converged, so none of those is ever the last.

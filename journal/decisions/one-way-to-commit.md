@@ -108,7 +108,7 @@ others, so replicas that restart together do not wait for one another. An empty 
 A majority of replicas that have gone back to old disks would pass each other's probes. So a replica is **anchored** only once it has been level, since its start, with a quorum of the agents, or with a majority of replicas that
 are anchored. It then takes the latest lock as its own once more. Until then it neither [refuses](../../docs/protocol.md#refusing) for time, gives notice nor says what is newest, however long that takes.
 So after most of the replicas have restarted with the agents away, [the verdict misses its deadline](../../SECURITY.md#what-no-agreement-protocol-can-do). A running replica stays anchored when its keys change.
-Without the agents, a replica that restarts must hear every other one, on their own link or by a [detour](../../docs/protocol.md#detours).
+Without the agents, a replica that restarts must hear every other one, on their own link or by a [detour](../../docs/absence.md#detours).
 
 If a quorum of the agents have gone back too, a second history can start. So an agent that is sent an outcome which does not name its dispatch as the one before shows the sender that dispatch.
 A replica whose ledger has another outcome for that interval stops for good, if the dispatch was confirmed under the roster in force.

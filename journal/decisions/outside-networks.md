@@ -58,7 +58,7 @@ Each member signs its figure among its boundary values, for up to 256 networks. 
 dispatch. It is saved all the same: nobody in the pool can tell which figure is right, and a refusal would give each such member a veto.
 
 **The gateways' loads add up only when they are all there,** so gateways that members share stay in every dispatch. An absent member's are held with it, at its share of the schedule that it last gave.
-An [undispatched](../../docs/protocol.md#undispatched-regions) member's have the loads that it enrolled, which are those at no export. An enrolment from before format 3 has none, and intervals are then refused while that member is undispatched and another is not.
+An [undispatched](../../docs/absence.md#undispatched-regions) member's have the loads that it enrolled, which are those at no export. An enrolment from before format 3 has none, and intervals are then refused while that member is undispatched and another is not.
 
 No pool is founded without one of the members that an equivalent branch joins. Nor does an operator consent to one's leaving or changing its gateways, unless the others enrol again in the same amendment.
 They cut their regions with the leaver among the `--outside` regions if its ties stay closed, or else with its buses isolated in the case.

@@ -139,7 +139,7 @@ An agent's own tables grow with the square of its lines.
 
 **The skeleton** goes with an update if little of it is new to the agent. Otherwise each replica sends its share of the agents a `Survey` as soon as it has the opening reports, and after a pause those that still lack one. A third replica waits until the second's copy could have crossed the slowest line.
 Agents say in their status which skeletons they hold, and keep the one in use on disk. While more than two lack it, the leader waits and its turn's clock stands. That ends when none has got it for the patience, or the pool hurries.
-The clock of an agent that lacks it stands, within [the 15 s for its lines](../../docs/protocol.md#large-reports). One that has missed the skeleton is sent it between intervals.
+The clock of an agent that lacks it stands, within [the 15 s for its lines](../../docs/absence.md#large-reports). One that has missed the skeleton is sent it between intervals.
 
 **In the rounds,** a region screens its own lines against one another, and the replicas screen all other pairs from sheets and notes. A pair joins the market at 80% of its rating, and is carried to the next interval. A region lists only its 200 fullest that are not yet over.
 A witness works out each such pair again, screens the answers, and runs every region's audit before it countersigns a dispatch. A leader that invents, misstates or breaks a pair is [named](../../docs/formats.md#proofs).

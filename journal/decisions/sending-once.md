@@ -116,7 +116,7 @@ These rates are for three replicas and 10,000 buses. The times were measured at 
 - **An agent** needs at least 1 Mbit/s, and enough to send one report in half a second. A report takes up to 4 bytes times the square of the region's
   boundary buses, and more in a pool's first interval. A region of 814 buses sends up to 90 kB, and [1.5 Mbit/s is enough](large-reports.md) for that.
   One of 15,000 buses sends about 3 MB an interval, and needs 10 Mbit/s.
-- **After switching a line,** a region also sends about 9 bytes for each pair of a line and a boundary bus. The pool [allows up to 15 s](../../docs/protocol.md#who-is-left-out) for that, which
+- **After switching a line,** a region also sends about 9 bytes for each pair of a line and a boundary bus. The pool [allows up to 15 s](../../docs/absence.md#who-is-left-out) for that, which
   is enough for 0.9 MB on 1.5 Mbit/s. A region that needs longer is left out until it has been sent.
 - **Set `"uplink_mbit_s"`** in each party's `config.json` to the rate at which its link can send, so that heartbeats
   [do not queue behind large messages](outbox.md), and a replica serves its farthest agents first. Too low a figure slows the rounds. Without one an agent assumes 1 Mbit/s, or that for each 2,500 lines, which can cost extra rounds.

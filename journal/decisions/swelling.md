@@ -8,7 +8,7 @@ was left out for being late. That breaks promise 9.
 
 ## Decision
 
-Three things, [described in the protocol](../../docs/protocol.md#large-reports): offers at one bus share a footprint; a large answer travels without what it repeats;
+Three things, [described in the protocol](../../docs/absence.md#large-reports): offers at one bus share a footprint; a large answer travels without what it repeats;
 and an agent appends only what its own line carries within the slack. Each row takes one away. Times are simulated, for that attack under bids.
 
 | | 1 Mbit/s | with a market | 10 Mbit/s | with a market |

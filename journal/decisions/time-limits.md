@@ -131,7 +131,7 @@ These combinations of faults can stop it too. An interval that is neither saved 
 | The clocks of most replicas, or of a third of the agents, are behind. | Intervals are refused or stay unknown. | the clocks are right; if most replicas and a third of the agents all *started* behind, until they are then restarted |
 | Every clock is ahead, most replicas *start* on theirs, and most agents do too or have seen no outcome since they started. | That [cannot be told from an outage](clock-leaps.md), and the intervals until then are refused. | that time has come |
 | The deadline is too short for [the time limits to add up](../../docs/protocol.md#the-sum), or a replica logs `slow`, and one party is hostile or away while another is slow. | That interval may be refused, or the slow region left out. `tieline pool` warns of such a deadline. | the next interval |
-| Several agents fall silent, restart or are late one after another, each taking its time. | That interval may be refused. The shorter the deadline, the fewer it takes. Each refusal costs colluders [a strike](../../docs/protocol.md#strikes), so they soon run out unless a replica helps. That is [an open bug](../bugs/consensus/colluders-stop-the-pool.md). | the next interval, or an amendment that removes them |
+| Several agents fall silent, restart or are late one after another, each taking its time. | That interval may be refused. The shorter the deadline, the fewer it takes. Each refusal costs colluders [a strike](../../docs/absence.md#strikes), so they soon run out unless a replica helps. That is [an open bug](../bugs/consensus/colluders-stop-the-pool.md). | the next interval, or an amendment that removes them |
 
 **Strikes have limits.** Each replica keeps its own, in memory, for a day. So colluders start afresh after that, or once most replicas have restarted, and get more refusals by being late at only some replicas.
 Nobody gets a strike if more than `max_absent` would. Nor do strikes stop a delay that is within the rules, such as a long audit.
@@ -140,7 +140,7 @@ An honest agent that fails late in a refused interval gets one too. For a day it
 One party can still **slow** every interval, and not be named, within [the sum of the time limits](../../docs/protocol.md#the-sum). A leader that stays just
 within its share keeps the lead, and can take nearly 10 s. An agent that answers a second late and never converges takes a little over 20 s,
 or 44 s under plain ADMM. A large region has
-[more time](../../docs/protocol.md#large-reports) for its lines and its reports until the pool hurries, and can claim that without need. So can any agent that says it lacks a large skeleton. A leader that does not pass its
+[more time](../../docs/absence.md#large-reports) for its lines and its reports until the pool hurries, and can claim that without need. So can any agent that says it lacks a large skeleton. A leader that does not pass its
 reports on adds about a second to each round. The remedy for any of these is an amendment.
 
 ## What follows from each limit, in format 3

@@ -51,4 +51,4 @@ bea8ba90 changed three cases of `TestAHeldInterfaceHasItsNewFilesLimitsAndTheInp
 | an input crosses it | the file's [10, 20] | the input's [-500, 5] | Rightly dropped: an agent that is present bids the input, and the old demand let power past it. |
 
 The first two old demands are now word for word in `TestAHeldInterfaceHasTheWiderLimitsOfItsNewFile`, which is expected to fail.
-The README's "a new file lifts no limit of an interface" is true of both. It leaves out that angle limits, another sum's limits and limits that cross do follow the file, which [the protocol](../../docs/protocol.md#an-amendment-while-a-region-is-absent) says.
+The README's "a new file lifts no limit of an interface" is true of both. It leaves out that angle limits, another sum's limits and limits that cross do follow the file, which [the protocol](../../docs/absence.md#an-amendment-while-a-region-is-absent) says.

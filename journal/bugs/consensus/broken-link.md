@@ -9,7 +9,7 @@ an agent had that agent's honest region left out.
 **Cause.** A replica learned of an agent almost only by their own link. Peers passed on answers only once it had heard a quorum itself, and reports only
 to the leader. Nothing passed on a status, or a round that a witness had for the agent. So a witness with broken links could not sign, or agreed with a hostile leader that the agent was silent.
 
-**Fix.** One rule: a replica that does not hear an agent reaches it by a [detour](../../../docs/protocol.md#detours), through a peer that does. The rest of the protocol does not know which way a message came.
+**Fix.** One rule: a replica that does not hear an agent reaches it by a [detour](../../../docs/absence.md#detours), through a peer that does. The rest of the protocol does not know which way a message came.
 
 Reading the first version as an attacker found three holes, which are closed. A replica could name itself as its own carrier, and so put unchecked messages on an agent's loop. What a liar sent
 was checked again on the honest carrier's link, which it could so keep busy or have paused: it is now checked on the liar's own link, and an agent may send only its own small messages. And a mere knock

@@ -6,7 +6,7 @@
 
 **Cause.** Without a quorum of the agents, a replica rejoins only once every other replica has echoed its probe. A spoke heard only the hub, so it never rejoined and signed nothing. A refusal without the agents needs every replica's signature.
 
-**Fix.** Two replicas now take a [detour](../../../docs/protocol.md#detours) to each other, while neither hears the other or a quorum of the agents. The spoke still does not go by the hub's word, since its own disk may be old and the hub may hide an outcome or a lock. It gets the other spoke's own status, which is signed for it, and echoes both its probe and its running time. So the hub can only lose a message, or delay or repeat it, as the network always could. No rule for rejoining, voting or committing has changed, so neither has the formal model.
+**Fix.** Two replicas now take a [detour](../../../docs/absence.md#detours) to each other, while neither hears the other or a quorum of the agents. The spoke still does not go by the hub's word, since its own disk may be old and the hub may hide an outcome or a lock. It gets the other spoke's own status, which is signed for it, and echoes both its probe and its running time. So the hub can only lose a message, or delay or repeat it, as the network always could. No rule for rejoining, voting or committing has changed, so neither has the formal model.
 
 A liar gains nothing by sending or spoiling such detours. They are taken only while too few agents are up, and it can then stop a refusal just by not signing.
 

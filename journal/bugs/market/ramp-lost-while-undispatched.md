@@ -5,10 +5,10 @@ After a merger, an agent that was restarted one interval late had its own unit s
 
 **Found by.** A tester, on real processes.
 
-**Cause.** The amendment lets the region's stand-in lapse, so one dispatch lists it as [undispatched](../../../docs/protocol.md#undispatched-regions), with no outputs. A unit started only from its telemetry or from the outputs of the dispatch in force.
+**Cause.** The amendment lets the region's stand-in lapse, so one dispatch lists it as [undispatched](../../../docs/absence.md#undispatched-regions), with no outputs. A unit started only from its telemetry or from the outputs of the dispatch in force.
 The same befell a unit that changed hands while its new owner was absent.
 
-**Fix.** An absent region's part now carries [the last set points](../../../docs/protocol.md#the-set-points-of-an-absent-region) that its outputs lack, as its `starts`, until it is back. The seal covers them, and auditors work them out
+**Fix.** An absent region's part now carries [the last set points](../../../docs/absence.md#the-set-points-of-an-absent-region) that its outputs lack, as its `starts`, until it is back. The seal covers them, and auditors work them out
 from the last dispatch, so no leader can choose one. They are in the ledger, so the agent needs no disk of its own for them.
 
 We had held that no cure was possible, because the market's rules say that a unit with no output in the dispatch in force has no ramp limit, and name an undispatched region as such a case. That was a misreading.
