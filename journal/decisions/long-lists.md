@@ -90,7 +90,7 @@ What lies on the critical path is the replica's work.
 
 `TestNoBoundHidesANamedPairWhateverAReplicaHasKept` switches a lattice at random, with islands, breakers, capacitors and units that take power. A replica that keeps
 its lists and one that starts afresh must both find what brute force does, and commit to one docket. Each region's own check must then see every pair that is over.
-Seven bounds were weakened by hand in turn, and it caught each.
+Seven bounds were weakened in turn, and it caught each.
 
 **What changed for a liar.** A lost unit that is not shown may now be 0.0004 MW over, as any other outage may. A region and all the replicas together can list a
 contingency whose branches are another region's, as they can a single outage. Nobody but its author has attacked these messages.
