@@ -435,7 +435,7 @@ components:
           description: |
             False from a start until a majority of replicas have shown that the agent has missed nothing, and it has read its inputs back.
             Also false while it is not `connected`, while it lacks an outcome whose deadline has passed, and just after its process has stalled.
-            From format 4 it is true only if a majority of replicas, asked after the request came, know of no newer outcome.
+            It is true only if a majority of replicas, asked after the request came, know of no newer outcome.
             An answer waits up to the pool's patience for that, and a stream asks each second.
             `in_force` was then truly saved, but may have been replaced.
         connected: {type: boolean, description: It has links to a majority of replicas now.}

@@ -775,7 +775,7 @@ components:
         skipped_contingencies: {type: integer, description: "How many are in service, but would split an island."}
         singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular."}
         watched_branches: {type: integer, description: "How many branches had an emergency rating to keep after each outage. With none, the check shows nothing. Not counted before format 3."}
-        unguarded: {type: boolean, description: "Present, and true, if an absent region's lines were left out of N-1. The dispatch is secure only without this, and with no singular contingency."}
+        unguarded: {type: boolean, description: "Only in format 3: present, and true, if an absent region's lines were left out of N-1. The dispatch is then not secure."}
         generators:
           type: array
           items:
@@ -785,7 +785,7 @@ components:
             properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}, lmp: {type: number, description: "Its own price, if a named contingency loses it."}}
         buses:
           type: array
-          description: An undispatched region has none, and before format 3 nor had a held one. A price away from a region's ties is its operator's own figure.
+          description: An undispatched region has only those of the stand-in or the gateways that it has enrolled. Before format 3 no absent region had any. A price away from a region's ties is its operator's own figure.
           items:
             type: object
             additionalProperties: false
@@ -804,7 +804,7 @@ components:
             The limits that bind: a `branch`'s rating, its emergency rating for the loss of the branch `contingency` or for a `named_contingency`, or an `interface`.
             A shadow price is positive if the branch binds from→to, or the interface at its upper limit.
             An interface whose regions' limits cross can be at both, and is then listed twice.
-            An unguarded or a flooded region also lists each pair that it leaves overloaded, with a price of 0.
+            A dispatch of format 3 may also list overloaded pairs with a price of 0.
             A price has six decimals, or nine where a series capacitor magnifies it.
           items:
             type: object
@@ -1120,7 +1120,7 @@ components:
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
         unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and those of an unguarded region or of an undispatched one with no stand-in. The dispatch is N-1 secure only if there are none, and no region is unguarded."}
-        unguarded_regions: {type: integer, description: "Absent regions whose lines were left out of N-1. What that leaves over is among the violations."}
+        unguarded_regions: {type: integer, description: "Only in format 3: absent regions whose lines were left out of N-1. What that leaves over is among the violations."}
         watched_branches: {type: integer, description: Those that had an emergency rating to keep.}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}
@@ -1135,7 +1135,7 @@ components:
           properties:
             region: {type: integer}
             absent: {type: boolean}
-            unguarded: {type: boolean, description: "It is absent, and its lines were left out of N-1."}
+            unguarded: {type: boolean, description: "Only in format 3: it is absent, and its lines were left out of N-1."}
             covered: {type: integer}
             inputs: {type: integer}
             violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
@@ -1262,7 +1262,7 @@ components:
         settings: {type: object}
         stand_ins: {type: array, items: {type: object, required: [region, cipher, key_digest, signature, sender, keys]}}
         first_interval: {type: integer, description: The earliest that may be dispatched under the new roster.}
-        closes: {type: integer, description: "Only in the switch to format 3: the last interval of the ledger before it."}
+        closes: {type: integer, description: "Only in a switch from format 1 or 2: the last interval of the ledger before it."}
         refused:
           type: array
           description: "Likewise: all that ledger's refusals, in order."
@@ -1270,7 +1270,7 @@ components:
             type: object
             required: [first_interval, interval, digest]
             properties: {first_interval: {type: integer}, interval: {type: integer}, digest: {$ref: "#/components/schemas/Hash"}}
-        convicted: {type: array, items: {type: string}, description: "Likewise: the keys that stay barred."}
+        convicted: {type: array, items: {type: string}, description: "Only in a switch to format 3 or 5: the keys that stay barred."}
         consents:
           type: array
           items:
