@@ -58,7 +58,8 @@ func checkEquivalentUnits(r *pool.Roster) error {
 		hasGateways := m.OutsideModel != "" || len(r.GatewayPartners(m.Party.ID)) > 0
 		if hasGateways && r.Settings.Market.Contingencies.LosesGens() && !slices.ContainsFunc(m.Territory.Gens, grid.IsEquivalentUnit) {
 			return fmt.Errorf("a contingency loses a generator, but %s's gateways lack the units outside the pool that would pick it up: "+
-				"all who hold a gateway must cut their regions again with this program, and enrol together", m.Party)
+				"all who hold a gateway must cut their regions again with this program, and enrol together. "+
+				"Until they have, give --named-contingencies without it", m.Party)
 		}
 	}
 	return nil

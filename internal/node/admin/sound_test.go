@@ -84,3 +84,16 @@ func TestNoUnitIsLostBesideGatewaysThatLackTheOutsidesUnits(t *testing.T) {
 	_, err := pass(t, p, 10, withMarket(grid.Market{Contingencies: grid.Contingencies{Named: []grid.NamedContingency{lost}}}), Checks{})
 	pooltest.WantError(t, err, "lack the units outside the pool")
 }
+
+func TestAPoolWithOldGatewaysSwitchesOnceItLosesNoUnit(t *testing.T) {
+	p := pooltest.New(4, 2, func(m *pool.Member) {
+		if m.Party == pool.Agent(2) {
+			m.OutsideModel = "an older cut"
+		}
+	}).InFormat(3)
+	lost := grid.NamedContingency{Name: "unit", Gens: p.Pool.Newest().Agents[0].Territory.Gens[:1]}
+	losing := grid.Market{Contingencies: grid.Contingencies{Named: []grid.NamedContingency{lost}}}
+	p.SetMarket(losing)
+	pooltest.WantError(t, switchFormat(t, p, losing), "give --named-contingencies without it")
+	must(0, switchFormat(t, p, grid.Market{}))
+}

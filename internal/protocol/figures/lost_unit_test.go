@@ -58,6 +58,7 @@ func TestAStandInIsRefittedIfItLacksWhatALostUnitNeeds(t *testing.T) {
 		{[]int{11}, []int{11, 12}, false},
 	} {
 		p := stationsLosing(c.was...)
+		p.EnrolStandIn(1)
 		last := p.Open().Save()
 		p.SetMarket(losingGens(c.is...))
 		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{1})
