@@ -82,8 +82,10 @@ func (a alias) audited(p packet, victim pool.Party) []packet {
 
 // Decoy is a leader that sends one agent, just ahead of each round, another under a
 // later number. The true one then looks stale, and the core is kept from learning why.
-var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
-	victim, ahead := pick(t.w.rng, t.w.agents...).party, pick[uint64](t.w.rng, limits.MaxRoundJump/2, limits.MaxRoundJump-2, limits.MaxRounds)
+var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot { return t.decoy(pick(t.w.rng, t.w.agents...).party) })
+
+func (t traitor) decoy(victim pool.Party) plot {
+	ahead := pick[uint64](t.w.rng, limits.MaxRoundJump/2, limits.MaxRoundJump-2, limits.MaxRounds)
 	decoys := map[signed.Slot]*signed.Round{}
 	var last alias
 	return func(p packet) []packet {
@@ -107,7 +109,7 @@ var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 		last = alias{round.Header.Digest(), decoys[slot].Header.Digest()}
 		return append(t.instead(p, decoys[slot]), p)
 	}
-})
+}
 
 // NonceThief has one agent spend its nonce on a dispatch that nobody else is sent.
 // Everyone then gets the right one, in the next round, which that agent cannot seal.

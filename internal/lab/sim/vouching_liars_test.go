@@ -27,7 +27,11 @@ func TestLiarsGetAForgedDispatchSealedAndVouchedForWhileARegionIsAbsent(t *testi
 			})
 		}}}
 	}
-	for _, harm := range []Harm{Decoy, NonceThief, WrongNonces, Drill(workload.Skew, 3, workload.Final, 1)} {
+	harms := []Harm{NonceThief, WrongNonces, Drill(workload.Skew, 3, workload.Final, 1)}
+	for _, index := range []int{0, 1, 2, 4, 5, 6} { // Decoy itself may draw the absent agent, which nothing reaches
+		harms = append(harms, treachery("decoy", pool.ReplicaRole, func(t traitor) plot { return t.decoy(t.w.agents[index].party) }))
+	}
+	for _, harm := range harms {
 		t.Run(harm.name, func(t *testing.T) {
 			t.Parallel()
 			genuine, vouched, reached := map[pool.Hash]bool{}, map[copyOf]bool{}, false
