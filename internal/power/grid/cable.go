@@ -42,7 +42,8 @@ func (l *Link) steer() {
 	}
 	backward := l.InForceMW < 0
 	if l.InForceMW == 0 {
-		backward = (l.Interval%2 == 1) == l.StartsBackward
+		// The ends' files may differ on StartsBackward. If it set their turns for good, each would always close the other's way.
+		backward = l.Interval%2 == 0 || l.Interval == 1 && l.StartsBackward
 	}
 	if !l.Reach.Bounded {
 		l.Reach = Reach{true, -MaxMW, MaxMW}

@@ -82,7 +82,7 @@ type Link struct {
 	MinMW     float64 `json:"min_mw"`
 	MaxMW     float64 `json:"max_mw"`
 	Ramp      float64 `json:"ramp,omitempty"` // MW a minute; 0 means no limit
-	// StartsBackward says that a cable at rest may run backwards in odd intervals, such as the first, and not in even ones.
+	// StartsBackward says that a cable at rest may run backwards in the first interval, and not forwards.
 	StartsBackward bool `json:"starts_backward,omitempty"`
 
 	// Reach is where its ramp rate can take it in this interval, limits aside. Only Region.Under sets it.
