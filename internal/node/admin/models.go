@@ -61,8 +61,8 @@ func (m *models) options(from uint64) register.Options {
 	o.Earlier, o.From = slices.DeleteFunc(slices.Clone(m.all), m.isUnenrolledEdit), cmp.Or(from, m.held.next)
 	until := m.pool.At(o.From - 1).Current()
 	served := numbersOf(m.pool, until.Version, func(region int) bool { return region == m.filed.ID })
-	last := m.fileUnder(until)
-	o.IsAway = func(k grid.Kind, id int) bool { return served[number{k, id}] && !last.Has(k, id) }
+	o.Serving = m.fileUnder(until)
+	o.IsAway = func(k grid.Kind, id int) bool { return served[number{k, id}] && !o.Serving.Has(k, id) }
 	o.Uses, o.IsPlanned = m.held.uses, func(k grid.Kind, id int) bool { return m.held.hasFrom(k, id, o.From) }
 	return o
 }

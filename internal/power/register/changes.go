@@ -62,6 +62,8 @@ func (m *matching) listChanges(t *table) {
 		switch p := row.match; {
 		case m.old.Has(k, row.id):
 			m.listDifferences(k, p, at)
+		case m.neverLeaves(k, row.id):
+			m.note(IsBack, k, row.id, "it is no longer to go, and keeps its inputs")
 		case m.comesFrom(row) != 0:
 			m.note(IsTransferred, k, row.id, "region %d has had it", m.comesFrom(row))
 		case m.IsAway(k, row.id):
@@ -86,7 +88,8 @@ func (m *matching) listDifferences(k grid.Kind, p *piece, at [2]int) {
 	if name := is.Names.Of(k).Of(p.id); name != p.name && p.name != "" {
 		m.note(IsRenamed, k, p.id, "it was “%s”", p.name)
 	}
-	if from := is.Register.Entry(k, p.id).InputsFrom; from != was.Register.Entry(k, p.id).InputsFrom {
+	from := is.Register.Entry(k, p.id).InputsFrom
+	if from != was.Register.Entry(k, p.id).InputsFrom && !m.neverLeaves(k, p.id) {
 		m.note(IsReset, k, p.id, "the model of the outside has changed, so its inputs from before interval %d do not count", from)
 	}
 	var d differences

@@ -43,6 +43,8 @@ type Options struct {
 	IsPlanned func(k grid.Kind, id int) bool
 	// IsAway reports whether a piece has been in force in the region, and is not now. Its old inputs must not come back.
 	IsAway func(k grid.Kind, id int) bool
+	// Serving is the file that is in force until From. It is not the last one if that waits for longer.
+	Serving *grid.Region
 	// From is the first interval in which the next file may be in force, in the Pool of that name.
 	Pool string
 	From uint64

@@ -200,6 +200,25 @@ func TestWhatComesBackHasItsNumberAndNotItsOldInputs(t *testing.T) {
 	}
 }
 
+func TestWhatNeverLeavesKeepsItsInputs(t *testing.T) {
+	first, without := model{gens: "1,50:A 2,60:B"}.cut(), model{gens: "1,50:A"}.cut()
+	gone := mustMatch(t, first, without, register.Options{Serving: first, From: 500})
+	isAway := func(_ grid.Kind, id int) bool { return id == 2 }
+	back := mustMatch(t, gone, first, register.Options{Serving: gone, From: 600, IsAway: isAway})
+	if back.Counts(grid.GenKind, 2, 599) {
+		t.Fatalf("what does leave has kept its inputs: %+v", back.Register)
+	}
+	theirs := []register.Foreign{{Kind: grid.GenKind, ID: 2, Region: 2, Name: "B", At: [2]int{2}}}
+	for change, undone := range map[string]*grid.Region{
+		"a hand-over":               mustMatch(t, gone, first, register.Options{Serving: first, From: 9, Foreign: theirs}),
+		"a retirement and a return": mustMatch(t, back, first, register.Options{Serving: first, From: 9}),
+	} {
+		if e := undone.Register.Entry(grid.GenKind, 2); !undone.Counts(grid.GenKind, 2, 1) || e.Transferred || e.Added {
+			t.Errorf("%s that never came has cost the unit its inputs: %+v", change, e)
+		}
+	}
+}
+
 func TestANumberThatOnlyAnAbandonedFileHasIsNotGivenAgain(t *testing.T) {
 	first := model{gens: "1,50"}.cut()
 	abandoned := mustMatch(t, first, model{gens: "1,50 2,60"}.cut(), register.Options{})

@@ -92,6 +92,11 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 	if !m.Numbered {
 		e.InCase = row.renumberedFrom()
 	}
+	if m.neverLeaves(k, row.id) { // whatever a waiting file says of its going or its return is called off
+		was := m.Serving.Register.Entry(k, row.id)
+		e.InputsFrom, e.Transferred, e.Added = was.InputsFrom, was.Transferred, was.Added
+		return e
+	}
 	if m.old.Has(k, row.id) {
 		return e
 	}
@@ -104,6 +109,11 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 		e.InputsFrom = m.From
 	}
 	return e
+}
+
+// neverLeaves reports whether a piece is in force until the next file is, with the same meaning.
+func (m *matching) neverLeaves(k grid.Kind, id int) bool {
+	return m.Serving != nil && m.Serving.Has(k, id) && m.Serving.OutsideModel() == m.Region.OutsideModel()
 }
 
 // comesFrom is the other region from which a row that is new to this one changes hands, or 0.
