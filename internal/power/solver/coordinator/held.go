@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"math"
+
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
@@ -15,6 +17,12 @@ import (
 // The schedule is still checked against the stand-in's links and terms. Those slip from the network by their rounding, which a liar's
 // capacitor can magnify beyond any tolerance. So the slips are measured before each of the last steps, and put into the equations.
 // That costs only as much as there are terms. It converges because no stand-in is taken that slips by much: see model.Gains.
+//
+// A region that is present slips too. A line's terms leave out the least, and their sum goes to the largest. Those can be 1e-9 MW a radian,
+// and a high shadow price makes that more than the border's check allows. So its pulls are corrected too. Its flows are checked on its own network.
+
+// In real grids, terms fade so far only across hundreds of buses. A line of such a region gets its terms once its shadow price has reached slippingShadow.
+const fadingBuses, slippingShadow = 500, 0.01
 
 // correctedGap is the gap, in $/h, under which slips count. The method still has ample room for them there.
 const correctedGap = 1
@@ -29,6 +37,7 @@ type slips struct {
 }
 
 type regionSlip struct {
+	present  bool
 	network  *interior.Network
 	buses    []int         // the problem's, for each of the network's
 	links    []sparse.Edge // but for the faint ones, which the problem has
@@ -39,7 +48,9 @@ type regionSlip struct {
 
 type lineSlip struct {
 	edge   sparse.Edge
+	index  int // in its network
 	terms  []model.Term
+	known  bool // its terms are
 	limits []weightedLimit
 	mw     sparse.Wide
 }
@@ -53,23 +64,31 @@ type weightedLimit struct {
 func (w *whole) newSlips() slips {
 	s := slips{lines: map[int]*lineSlip{}}
 	for i, n := range w.networks {
-		if n == nil || w.regions[i] != nil || w.isCutting(i) { // cuts leave more room than any slip needs
+		present := w.regions[i] != nil
+		if n == nil || present && len(n.Buses) < fadingBuses || w.isCutting(i) { // cuts leave more room than any slip needs
 			continue
 		}
 		boundary := len(n.Equivalent.Buses)
-		r := &regionSlip{network: n, buses: w.buses[i], mw: wideZeros(boundary), pull: wideZeros(boundary), workNs: int64(slippedLineNs * len(n.Lines))}
+		r := &regionSlip{present: present, network: n, buses: w.buses[i], mw: wideZeros(boundary), pull: wideZeros(boundary), workNs: int64(slippedLineNs * len(n.Lines))}
 		for _, l := range n.Equivalent.Links {
 			if l.Weight != interior.FaintMWPerRad {
 				r.links = append(r.links, l)
 			}
 		}
+		s.regions = append(s.regions, r)
+		if present {
+			for l, line := range n.Lines {
+				s.lines[line.ID] = &lineSlip{edge: n.Edges[l], index: l}
+				r.lines = append(r.lines, s.lines[line.ID])
+			}
+			continue
+		}
 		for _, g := range w.in[i].StandIn.LineLimits {
 			if l, _ := n.Line(g.Branch); len(g.Terms) > 0 {
-				s.lines[g.Branch] = &lineSlip{edge: n.Edges[l], terms: g.Terms}
+				s.lines[g.Branch] = &lineSlip{edge: n.Edges[l], terms: g.Terms, known: true}
 				r.lines, r.workNs = append(r.lines, s.lines[g.Branch]), r.workNs+int64(slippedTermNs*len(g.Terms))
 			}
 		}
-		s.regions = append(s.regions, r)
 	}
 	return s
 }
@@ -111,26 +130,49 @@ func (r *regionSlip) correct(p *ipm.Problem) {
 	wiredMW := wired.mw.Solve(r.network.Factor(), sparse.Vector{})
 	restAngles := wired.mw
 	for _, l := range r.lines {
-		l.correct(p, wired, stated, restAngles)
+		if !l.known && math.Abs(l.shadow(p).Coarse) >= slippingShadow {
+			l.terms, l.known = r.network.Terms(l.index), true
+			r.workNs += int64(slippedTermNs * len(l.terms))
+		}
+		switch {
+		case !r.present:
+			l.correct(p, wired, stated, restAngles)
+		case l.known:
+			l.addPulls(p, wired, stated)
+		}
 	}
 	wiredPull := wired.pull.Solve(r.network.Factor(), sparse.Vector{})
 	for k, at := range kept {
 		mw, pull := stated.mw.At(k).Minus(wiredMW.At(k)), stated.pull.At(k).Minus(wiredPull.At(k))
+		if r.present {
+			mw = sparse.Wide{}
+		}
 		p.Correct(r.buses[at], mw.Minus(r.mw.At(k)), pull.Minus(r.pull.At(k)))
 		r.mw.Set(k, mw)
 		r.pull.Set(k, pull)
 	}
 }
 
+func (l *lineSlip) shadow(p *ipm.Problem) (sum sparse.Wide) {
+	for _, x := range l.limits {
+		sum = sum.Plus(p.Reached(x.at).Times(x.weight))
+	}
+	return sum
+}
+
+// addPulls adds that of the line's shadow price to both balances, and returns by how much its flows in them differ.
+func (l *lineSlip) addPulls(p *ipm.Problem, wired, stated *busBalance) (mw sparse.Wide) {
+	shadow := l.shadow(p)
+	if len(l.terms) > 0 {
+		mw = stated.addLine(l.terms, shadow)
+	}
+	return mw.Minus(wired.addLine([]model.Term{{Bus: l.edge.From, MWPerRad: l.edge.Weight}, {Bus: l.edge.To, MWPerRad: -l.edge.Weight}}, shadow))
+}
+
 // correct moves the bounds of the line's limits, and adds the pull of their shadow prices to both balances.
 func (l *lineSlip) correct(p *ipm.Problem, wired, stated *busBalance, restAngles sparse.Vector) {
-	var shadow sparse.Wide
-	for _, x := range l.limits {
-		shadow = shadow.Plus(p.Reached(x.at).Times(x.weight))
-	}
-	ends := []model.Term{{Bus: l.edge.From, MWPerRad: l.edge.Weight}, {Bus: l.edge.To, MWPerRad: -l.edge.Weight}}
 	restMW := sparse.ExactProduct(l.edge.Weight, restAngles.Between(l.edge.From, l.edge.To))
-	mw := stated.addLine(l.terms, shadow).Minus(wired.addLine(ends, shadow)).Minus(restMW)
+	mw := l.addPulls(p, wired, stated).Minus(restMW)
 	for _, x := range l.limits {
 		p.Tighten(x.at, mw.Minus(l.mw).Times(x.weight))
 	}
