@@ -3,12 +3,13 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// withLadder returns a large region in which a short line is full, and a neighbour. A ladder of so many rungs leads
+// withLadder returns a region of so many buses in which a short line is full, and a neighbour. A ladder of so many rungs leads
 // from that line to a weak boundary bus with a marginal unit. Each rung leaves 0.38 of that bus's term in the line's flow.
-func withLadder(rungs int) []*grid.Region {
+func withLadder(buses, rungs int) []*grid.Region {
 	const near, side, weak, town, neighbour = 1, 2, 3, 4, 1000
 	c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
 	bus := func(id, region int, loadMW float64) {
@@ -24,7 +25,7 @@ func withLadder(rungs int) []*grid.Region {
 	line(near, town, 0.00101)
 	c.Branches[0].LimitMW = 50
 	line(town, side, 1)
-	for id := town + 1; id <= fadingBuses; id++ {
+	for id := town + 1; id <= buses; id++ {
 		bus(id, 1, 0)
 		line(id, side, 1)
 		if id <= town+rungs {
@@ -43,8 +44,27 @@ func withLadder(rungs int) []*grid.Region {
 // The line's terms leave out the weak bus's, and the central solve's own network does not.
 func TestACentralSolveAllowsForTermsThatHaveFadedAway(t *testing.T) {
 	t.Parallel()
+	playLadders(t, fadingBuses)
+}
+
+func TestACentralSolveAllowsForTermsThatHaveFadedAwayInASmallRegion(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, "honest region 1 would be left out") {
+		return
+	}
+	playLadders(t, 40)
+}
+
+func TestOrdinaryRoundsAllowForTermsThatHaveFadedAway(t *testing.T) {
+	t.Parallel()
 	for rungs := 22; rungs <= 30; rungs++ {
-		if _, err := overduePool().play(withLadder(rungs)); err != nil {
+		newTestPool().solve(t, withLadder(40, rungs))
+	}
+}
+
+func playLadders(t *testing.T, buses int) {
+	for rungs := 22; rungs <= 30; rungs++ {
+		if _, err := overduePool().play(withLadder(buses, rungs)); err != nil {
 			t.Errorf("%d rungs: %v", rungs, err)
 		}
 	}
