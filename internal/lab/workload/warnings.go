@@ -66,7 +66,7 @@ func (w *Workload) checkCoupledLoads() error {
 		}
 		both := &grid.Region{Buses: []grid.Bus{{ID: part.Beside}, {ID: part.ID}}}
 		if given := w.Schedule.Inputs(both, w.Schedule.Last()).Loads; len(given) == 1 && given[0].Bus == part.Beside {
-			return fmt.Errorf("loads.csv gives bus %d a load, but a switch with a rating parts some of that off as bus %d: "+
+			return fmt.Errorf("loads.csv gives bus %d a load, but a coupler or other switch with a rating parts some of that off as bus %d: "+
 				"give that one its own load too, or say --ignore-table switch-rating", part.Beside, part.ID)
 		}
 	}

@@ -91,7 +91,7 @@ func (p *rawParser) addLeakages(c *grid.Case, item rawItem[grid.CaseBranch], lin
 		if mw == 0 {
 			continue
 		}
-		c.Leakages = append(c.Leakages, grid.Leakage{Branch: line.ID, Bus: id, MW: mw})
+		c.Leakages = append(c.Leakages, grid.Leakage{Branch: line.ID, Bus: id, MW: mw, InShunt: line.InService})
 		item.check(&p.rawScanner, grid.About("branch", line.ID, grid.Within("its leakage", mw, grid.MaxMW)))
 		if bus := p.buses[id]; line.InService {
 			bus.ShuntMW += mw

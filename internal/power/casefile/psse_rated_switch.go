@@ -1,7 +1,6 @@
 package casefile
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
@@ -44,14 +43,16 @@ func (s *rawSection) pieces() (list []*rawPiece) {
 }
 
 // partOff takes out of a section all the pieces but the one that stays its bus, and returns them.
-// The file's own bus keeps the most loads, since an input gives a load by that bus. A new one is named after its lowest node.
+// A new bus is named after its lowest node, and keeps that. The file's own keeps the bar that it would if the switches were
+// open, so that no load changes its number when a coupler opens. If no piece is such a bar, it keeps a load.
 func (s *rawSection) partOff(isFilesBus bool) (others []*rawSection) {
 	pieces := s.pieces()
 	kept := pieces[0]
 	if isFilesBus {
-		kept = slices.MaxFunc(pieces, func(a, b *rawPiece) int {
-			return cmp.Or(a.loads-b.loads, len(a.terminals)-len(b.terminals))
-		})
+		kept = slices.MaxFunc(pieces, func(a, b *rawPiece) int { return a.compare(&b.rawSection) })
+	}
+	if isFilesBus && kept.isCutOff() {
+		kept = slices.MaxFunc(pieces, func(a, b *rawPiece) int { return a.loads - b.loads })
 	}
 	for _, piece := range pieces {
 		if piece != kept {

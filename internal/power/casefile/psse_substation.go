@@ -208,6 +208,11 @@ func (s *rawSection) add(n *rawNode) {
 	}
 }
 
+// compare ranks sections. The first of the greatest is the file's own bus.
+func (s *rawSection) compare(other *rawSection) int {
+	return cmp.Or(len(s.terminals)-len(other.terminals), s.carriers-other.carriers)
+}
+
 func (s *rawSection) placeAt(bus int) {
 	for _, n := range s.nodes {
 		n.placedAt = bus
@@ -250,7 +255,7 @@ func (p *rawParser) splitBus(bus *rawBus, sections []*rawSection) {
 	}
 	var main *rawSection
 	for _, s := range sections {
-		if !s.lowest.dead && (main == nil || cmp.Or(len(s.terminals)-len(main.terminals), s.carriers-main.carriers) > 0) {
+		if !s.lowest.dead && (main == nil || s.compare(main) > 0) {
 			main = s
 		}
 	}

@@ -149,3 +149,20 @@ func TestARatingOnAClosedSwitchKeepsTheLoadsAndWhatIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBarsOfABusKeepTheirNumbersWhenTheirRatedCouplerOpens(t *testing.T) {
+	loads := func(status int) (byBus string) {
+		c := parseRaw(t, 35, map[string]string{
+			"load": "2,'1',1,,,50", "gen": "2,'1',<G>,1,,80,0", "branch": "1,2,'1',0,0.1\n3,2,'1',0,0.1\n3,2,'2',0,0.1",
+			"substation": fmt.Sprintf("7,'S'\n1,'',2\n2,'',2\n0\n1,2,'1','C',2,%d,1,0.001,70\n0\n", status) +
+				"2,1,'B',1,'1'\n2,1,'L','1'\n2,2,'B',3,'1'\n2,2,'B',3,'2'\n2,2,'M','1'\n0",
+		})
+		for _, b := range c.Buses {
+			byBus += fmt.Sprint(b.ID, ":", b.LoadMW, " ")
+		}
+		return byBus
+	}
+	if closed, open := loads(1), loads(0); closed != open {
+		t.Errorf("closed, the loads are %s, and open %s", closed, open)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // A Leakage is what the conductance at one end of a line draws from its bus.
@@ -12,24 +13,28 @@ type Leakage struct {
 	Branch int     `json:"branch"`
 	Bus    int     `json:"bus"`
 	MW     float64 `json:"mw"`
+	// InShunt says that the bus's ShuntMW has it now. The line's status may have been changed since, by an input or an edit.
+	InShunt bool `json:"in_shunt,omitempty"`
 }
 
-// followStatuses moves the buses' ShuntMW for each leaking line whose status differs from what it was.
-func (r *Region) followStatuses(was *Region) {
+// followStatuses brings the buses' ShuntMW level with the leaking lines' statuses.
+func (r *Region) followStatuses() {
 	// A bus with no load is idle, so no rounding may stay behind when its last line opens.
 	const roundingMW = 1e-9
-	for _, l := range r.Leakages {
-		line, before, bus := r.Branch(l.Branch), was.Branch(l.Branch), find(r.Buses, l.Bus)
+	r.Leakages = slices.Clone(r.Leakages)
+	for i, l := range r.Leakages {
+		line, bus := r.Branch(l.Branch), find(r.Buses, l.Bus)
 		switch {
 		case line == nil || bus == nil: // r is only a part of a region
 			continue
-		case line.InService == before.InService:
+		case line.InService == l.InShunt:
 			continue
 		case line.InService:
 			bus.ShuntMW += l.MW
 		default:
 			bus.ShuntMW -= l.MW
 		}
+		r.Leakages[i].InShunt = line.InService
 		if math.Abs(bus.ShuntMW) < roundingMW {
 			bus.ShuntMW = 0
 		}

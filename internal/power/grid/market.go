@@ -82,6 +82,7 @@ func (m Market) Validate() error {
 func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next := r.WithInterfaces(m.Interfaces)
 	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
+	next.followStatuses()
 	next.Leakages = nil // they are in the buses' ShuntMW
 	next.Register = Register{}
 	next.reserveUnder(m)

@@ -22,6 +22,7 @@ Found at e9d505af, by a check from outside and by trying other programs' bug rep
 - **Own columns.** A column called `code` with `OUT` and `ON`, or `Leistung` with figures, was refused where a column was left out. It is now not read, as the manual says.
 - **Rated switches.** Each is a branch, and so a contingency under `"all"`. A bus's loads can land on several pieces, and a load for the whole bus would then count twice, so a workload that gives one is refused.
   A running pool gets the pieces only when its operator cuts the region again.
-- **Leakage.** Each end goes by its own status. A tie that only the far end has opened is still charged from this one.
+  The bar with the most loads first kept the bus's number. The bars then swapped when the coupler opened, so the rule is now that of an open switch.
+- **Leakage.** The file says whether each is in its bus's shunt. Inferring that from the status counted one twice after an edit. Each end goes by its own status. A tie that only the far end has opened is still charged from this one.
 - **Encodings.** A file in Windows-1252 with an accent must be saved again. The old script `accent-in-a-windows-name` wanted it read, and `TestANameIsFoundOrItsEncodingIsBlamed` takes its place.
   `pool.json` and documents from the API are written by the program, and a running party reads those as they are.
