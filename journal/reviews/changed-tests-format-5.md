@@ -19,7 +19,7 @@
 | `solve`: gateways against format 3's figures | Deleted. |
 | `scripts/check-upgrade` | `rolling` is now `running`. The other scenes cover all four formats. An old reader must stop at the switch, but need no longer say why. |
 
-# A second reading, from e9d505af to f0042626
+# A second reading, from e9d505af to 9c4d62e7
 
 A model that wrote none of these changes read each test function that differs, the gate, the checkers and the rig's patch.
 249 names of tests have gone, some by a rename. Most were judged by their names and their authors' notes, and about 25 by their bodies.
@@ -41,7 +41,7 @@ Nothing was run but what is said here.
 | Go's tests, `upgrade` and the guide, in a play with over a fifth withheld | Any failure but a race or a fatal error, if the least disturbed play passes. So can a traceback of `check/run`. It is printed. At e9d505af each counted. |
 | The step `readme` | It has `-timeout=0`, so a package may take 30 minutes, where a user's command gives it ten. Its second play also finds the first one's passes in Go's cache. |
 | Drills | Every one may now be refused for time in a disturbed play, where only those of 150 rounds could. One play is still judged in full, and the ceilings are new. |
-| `csvfile`: `TestAStatusColumnIsNotDroppedForOneUnknownValue` | Its heading `code` became `mode`, since only headings decide now. With `status` left out, `OUT` under `code`, `unit_state`, `availability` or `outage` is not read, and the unit is bid. That was an error. The changelog says so. |
+| `csvfile`: `TestAStatusColumnIsNotDroppedForOneUnknownValue` | Its heading `code` became `mode`, since only headings decide now. With `status` left out, `OUT` under `code`, or any heading that is not on its list, is not read, and the unit is bid. That was an error. The changelog says so, and the list has gained `unit_state`, `availability`, `outage` and `commitment`. |
 | `solve`: `TestAFalseLoadAtAGatewayIsPricedLikeAnyOtherLoad` | It still checks the price, but no longer the cost, for which format 3 was the yardstick. |
 | `sim`: `TestARegionThatIsAbsentAtTheSwitchOfFormatStaysHeld` | No simulated pool dispatches before a switch. `scripts/check-upgrade` has that history, on real processes. |
 | The Go reader of formats 3 and 4 | It checks a dispatch's seal, and not its sums. |
@@ -70,7 +70,9 @@ All three leave the stand-in of `withVastLoop`, which is R2. `TestATunerThatStay
 | `client`: `expectFork` and the two tests of silent replicas | Their timing was on a fake clock already. |
 | Floods and costly reports in `node` | They stay on the real clock. |
 | `casefile`: `twoBars`, and the tests of encodings | A rated switch is now a branch, and a new test plays the old fixture. Windows-1252 is an error with its line, and is tested as one. |
-| Flooded, unguarded and lapsed regions | But for those above, their rules are gone. The referee has lost only what it excused. |
+| Flooded, unguarded and lapsed regions | Their rules are gone, and the referee has lost only what it excused. But some of their tests also covered live checks. This reading missed that, and the mutants found it: 44f99ae0 has the new tests. |
 | Dockets and the solver | The lies are restated for the new lists. `eachAuction` and the chain of absences keep their workloads. |
 | The held region | Three open bugs' tests now pass, and `refit_inputs_test.go` has the tie that cannot be closed. The referee's model changed with the rule, by the same author. |
+| `sim`: `TestLiarsGetAForgedDispatchSealedAndVouchedForWhileARegionIsAbsent` | Its decoy could draw the absent agent, and then reached nobody. It now tries each that is present, with the same demands. |
+| `TestRollingUpgradeRefusesNoIntervalAndNamesNobody`, `TestNothingCountsUnderARosterOfAnotherFormat` | The first goes to format 6. The second tries nine pairs of formats, and not two. |
 | Numbers, at consent | The check has moved from `signer` to `admin`, and asks for a register where it guessed. |
