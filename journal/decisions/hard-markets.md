@@ -57,12 +57,28 @@ A breaker counts as a very short line in the fronts, and the misfits are measure
 
 **The choice of method.** An auction turns to the barrier when the market looks swamped or crowded, as before. It now also does so once it has spent what a barrier would cost. No clock has a say.
 
+## Two changes that are not in
+
+[The patch](hard-markets/unfinished.patch) has both. Only the auction's own tests have run on it. Both were measured only by replaying saved rounds, and neither has a test that fails without it.
+
+| change | markets | before | after |
+| --- | --- | --- | --- |
+| The barrier finishes where 100 islands or more have losses. | The seven rounds of a second storm at 25,000 buses, with the whole market. Their worst was 11.8, near the time limit, and is 5.6. | 41.0 | 15.0 |
+| | A storm at 10,000 buses, of another seed. It took two fifths more processor time. | 4.6 | 4.5 |
+| A large market that is near its answer starts at a width of $1, waits four times as long before a barrier, and skips no stage above five cents. | The 24 rounds at 70,000 buses on which it was tuned. | 71.7 | 57.6 |
+| | 27 rounds at 25,000 buses, of other seeds. | 60.6 | 60.6 |
+
+So the second is not proven. It changed five of those 27 rounds, and made only one faster.
+
 ## What lost
 
 | try | result |
 | --- | --- |
 | Running the barrier to a gap of 1e-5, with no other change | 22 against 12. Its prices stayed a cent off, since it passes some bounds in each step and takes in twins at full price. |
 | A wider first stage after the barrier, of $1 or $10 | 13 against 12. |
+| Starting the barrier at a gap of 10, in place of 10,000 | 21.8 against 17.5, over eight rounds. |
+| No first factor for a market that is swamped at its start | 20.3 against 21.6, over three rounds. That is within their scatter, and needs another state. |
+| A second barrier that finishes, when the stage after a rough one drags | 19.6 against 15.0 in the second storm, and 6.3 against 4.3 at 10,000 buses. |
 | Starting a late limit at a balanced price | 25 against 10. |
 | Passing no bound in the last steps, in every market | The shortage takes 2.2 against 1.6. So a barrier finishes only where the auction's steps are dear. |
 
@@ -81,4 +97,19 @@ So a large pool's round may now count 2 ms for each boundary bus, in place of 1,
 ## What is left
 
 Congestion of 2,000 active rows still takes five rounds of 2 to 8 each, since a dense step costs the square of those rows. HVDC links stay fixed during a barrier.
-No figure here is from a drill.
+The figures above are from replays. These are from one drill each, at 70,000 buses on 32 quiet cores:
+
+| day | slowest hard interval at e9d505af | now | central solves at e9d505af | now |
+| --- | --- | --- | --- | --- |
+| shortage | 52.1 s | 17.5 s | 3 | 0 |
+| cascade | 28.3 s | 18.1 s | 3 | 0 |
+| congestion | 42.6 s | 43.8 s | 3 | 1 |
+
+**So congestion is not cured.** In its first hard interval three leaders run out of their share of the deadline, the pool hurries, and the regions disclose their data. That interval took 28.8 s before.
+`lab/scale` has no turns, and cannot show this. Honest leaders are deposed on the other two days too.
+
+Next, in this order:
+
+1. Keep an honest leader whose rounds are getting somewhere, or hand its multipliers to the next. A replay of congestion from no multipliers takes 10.3, against 6 to 7.
+2. Put the first of the patch's two changes through the long tests.
+3. Correct every region's [faded terms](../bugs/market/terms-that-fade-away.md).
