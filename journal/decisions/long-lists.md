@@ -4,6 +4,8 @@
 every interval. Tieline refused that list. With the caps lifted, every brief had an entry for each contingency and every lost unit in full,
 and each region checked each of its lines against each unit.
 
+[The next step](long-lists/unfinished.patch) is written, but is not yet in the program.
+
 **Method.** Figures are from `internal/lab/scale -witness`: 400 agents, a leader and one witness in one process, seed 1 of the workload named.
 They are processor seconds of the whole process and bytes both ways, for interval 3 (calm) and interval 5 (ten lines open, and ten close).
 The machine was overloaded, so wall times mean nothing, and processor times of one program varied by a fifth. Each is one run.
