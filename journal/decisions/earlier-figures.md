@@ -1,6 +1,6 @@
-# What formats 1 and 2 took
+# What formats 1 to 4 took
 
-This was docs/performance.md before format 3 was timed. Its groups of `bench/run` are those of `4f5ed9e8`.
+The last section has [formats 3 and 4](#formats-3-and-4). The rest was docs/performance.md before format 3 was timed. Its groups of `bench/run` are those of `4f5ed9e8`.
 
 ## What the cures cost
 
@@ -180,3 +180,131 @@ A virtual machine with 32 AMD EPYC cores that ran nothing else, on a host with o
 | `bf4a116` | `compare` 7, seeds 5301 to 5303 |
 | the limits | `secure`; `market-40` 60, 5201; `market` 90, 5202; `market-lie market-straggler market-cut` 10, 5203 |
 | | `lie kill silent straggler` 7, 5301; `cut thin` 7, 5302; `uneven` 1, 5303 |
+
+## Formats 3 and 4
+
+This was docs/performance.md, whole, before format 5 was timed on [the hard days](hard-days.md).
+
+`synth --market` or a published grid, with N-1, real processes and 40 ms round trips. Times are in seconds, from an interval's opening until a client has verified its dispatch.
+**Misses are in bold.** Every answer was judged right, and the build is `68d00bf6`, unless the text says otherwise. Where the sample, n, is small, a longer run would find slower intervals.
+
+### Speed
+
+400 agents and 9,000 buses. The two programs took turns, three times, and a range is over those runs. Over two fifths of the warm intervals have a shortage.
+Format 2 played only 12 warm intervals in each run, and one grid's faults.
+
+| | limit | format 3 | n | format 2 |
+| --- | --- | --- | --- | --- |
+| warm: the median | 0.65 | **0.69** (0.65 to 0.75) | 300 | 1.20 to 1.50 |
+| warm: the slowest 1%, which is the third slowest | 1.0 | 0.99; the slowest 1.16 | 300 | 5.32 to 7.35 |
+| the same with 40 agents | 1.0 | 0.91; the slowest 0.97 | 300 | |
+| cold: the slowest | 1.8 | **2.02** (1.67 to 2.02) | 24 | 3.25 to 4.55 |
+| processor time for an interval, over all parties: the median | 5 | **8.2 to 9.9** | 288 | 10.4 to 12.8 |
+| a replica's memory, MB | 400 | 356 | 12 | 882 to 926 |
+
+With a fault, at `606a6fea`. Some of these intervals have a shortage too.
+
+| | limit | the slowest | median | n | format 2 |
+| --- | --- | --- | --- | --- | --- |
+| a lying leader | 1.2 | **1.37** | 1.00 to 1.03 | 30 | 1.02 to 1.32 |
+| a killed leader | 1.2 | **1.22** | 0.90 to 0.99 | 30 | 1.04 to 1.24 |
+| a replica away | 1.0 | **1.09** | 0.76 to 0.86 | 60 | 1.42 to 1.94 |
+| a region 500 ms late | 2.2 | **2.96** | 2.19 to 2.29 | 30 | 3.46 to 3.70 |
+| a region falls silent | 5.5 | 5.33 | 5.24 | 30 | 6.09 to 6.29 |
+| it stays down | 2.0 | 1.79 | 1.72 | 30 | 6.22 to 6.32 |
+| a shortage with a lie, a late region and a silent one | 7 | 5.99 | 5.26 | 30 | 12.2 to 13.9 |
+
+These are of one grid each:
+
+| | limit | measured | n |
+| --- | --- | --- | --- |
+| agents on 10 Mbit/s and replicas on 100, with no loss: the median | 1.1 | **1.12** | 5 |
+| links, named contingencies, lost units, reserves and losses, over none of them: the median | 1.4 | 1.34 | 8 |
+| the same at 70,000 buses | 1.4 | 1.30 (**1.63** on another grid, not judged) | 8 |
+| at `408bb2c3`, as are the rest: everything on two cores, warm; cold | 20 | 4.2; 9.6 | 1; 1 |
+| a round's signatures ([the trace](critical-path.md)) | 5 ms | **21.5** | 5 |
+| the leader's bytes out in three rounds | 3.5 MB | 3.46 | 4 |
+| the mathematics of a warm interval, over HiGHS's time, not judged | 1 | **1.83** | 3 |
+
+With no market, which the first version `bf4a116` can play, the median of ten warm intervals is 0.45 to 0.47, against its 1.06 to 1.16. Cold, it is 1.05 to 1.21 against 1.98 to 2.22.
+
+A calm interval of three rounds takes about 0.65 s, of which half is on the wire. The rest is the leader's solves, and sending, checking and signing.
+HiGHS is given every offer and signs nothing. Tieline's case is that nobody has to trust such a solver, not that it is quicker.
+
+### Format 4
+
+The other figures on this page are format 3's. Here `tieline drill` played eight intervals of `goc10000-400-market`, with 400 agents on 32 cores. The two programs took turns, four times. These runs were not judged.
+
+| | `55123b86` | `50558c0e` |
+| --- | --- | --- |
+| warm: the median | 0.83 (0.82 to 0.84) | 0.87 (0.83 to 0.89) |
+| warm: the slowest | 1.00 to 1.61 | 1.28 to 1.47 |
+| cold | 1.60 to 1.92, in 7 rounds | 2.16 to 2.32, in 10 rounds |
+| processor time for the whole drill | 148 (142 to 158) | 169 (165 to 171) |
+
+### Scale
+
+Each row is one run: a cold interval and four to seven warm ones, with a switching and a shortage, judged by their KKT conditions. The limits are in brackets.
+
+| | warm median | slowest warm | cold | a replica, MB (2,000) | agents' process, MB (1,000) |
+| --- | --- | --- | --- | --- | --- |
+| ACTIVSg25k in 400 regions | 0.98 (1.2) | 2.27 (3) | 3.22 (5) | 510 | 170 |
+| ACTIVSg70k in 400 regions | **3.01** (2.5) | 6.97 (10) | 8.98 (15) | 1,332 | 329 |
+| in 40, one of 15,000 buses | 3.46 (4) | 8.57 (12) | 8.71 (25) | 1,404 | 500 |
+| in 130, one of 15,000 buses | 3.72 (4) | 8.59 (12) | 12.0 (25) | 1,642 | 614 |
+| 80,000 synthetic buses in 400 regions | **3.12** (2.5) | **9.32** (5) | 6.84 (10) | 1,762 | 402 |
+| [in 4,000](thousands-of-regions.md), by an earlier build with a deadline of 120 s, not judged | **10** (5) | **12.01** (12) | 31.9 (40) | **2,150** | |
+
+Another cut into 130 regions, by an earlier build and not judged, had a shortage of **12.5**.
+From 9,000 buses to 80,000, a warm interval's time grows with the buses to the power 0.63, its bytes to 0.5 and a replica's memory to 0.8.
+
+On ACTIVSg70k at `408bb2c3`, a lost replica adds 0.12, a liar 0.78 and the largest region's silence 2.78 (6). On 10 and 100 Mbit/s the slower of two intervals took 16.3, and with a hostile region of 15,000 buses 20.5.
+At `86b47bf3`, on a busy machine and not judged, its mathematics took 0.08 of HiGHS's time cold, 0.37 warm and 0.12 in a shortage (0.5).
+
+### Three sites
+
+[On 13 machines](three-sites.md), with the sites 20, 50 and 80 ms apart, agents on 10 Mbit/s, replicas on 100, and 0.1% of packets lost between sites. Each row is one run of `3379c3c3`.
+A lost site is one replica and a third of the agents. The machines were virtual, their traffic went through tunnels that use their own cores, and their processors may differ twofold.
+
+| | warm | cold | a site is lost in a shortage | it is away | it is back |
+| --- | --- | --- | --- | --- | --- |
+| 9,000 buses in 400 regions | 1.11 to 1.95, with a median of **1.55** (1.1) | 5.75 | | | |
+| ACTIVSg70k in 400 regions | 3.3 to 6.1 | 21.8 | 27.6 | 18.4 | 7.3 |
+| in 40, one of 15,000 buses | 5.8 to 7.0 | 19.9 | 23.7 | 15.6 | 11.1 |
+
+### Method
+
+Each command is `bench/run GROUPS --seed N`: `market --samples 100` with 6301 to 6303, and `faults --samples 10` with 6201 to 6203. The first run of each shared its host with other work.
+The rest have `--short`: `compare published capped` with 6401, `compare unequal synthetic` with 6402, `compare everything` with 6403, and `hardship`, `highs-70k`, `highs`, `two-cores`, `trace` and `crypto` with 6101 to 6106.
+Add `--binary` for format 2, which is `4f5ed9e8`.
+
+[bench/README.md](../../bench/README.md) defines each row. The machine was a virtual one with 32 AMD EPYC cores that ran nothing else. All parties share it, and a proxy adds the delay. In 400 regions, ten agents share a process.
+The journal has [what older formats took](earlier-figures.md) in other cases.
+
+### The vault
+
+At `ee825e77`, with 400 agents, ten to a process, and 40 ms round trips. Each figure is the time to a 204 in seconds, for three runs of `go run ./bench/vault -binary ./tieline -growth 30` on [a quiet machine](#method). A run plays each row ten times.
+
+| | limit | medians | longest |
+| --- | --- | --- | --- |
+| all 400 write at once | 0.3 | 0.155, 0.147, 0.135 | 0.166, 0.167, 0.161 |
+| the same, with a replica away | 2 | 0.80, 0.80, 0.79 | 1.39, 0.84, 1.34 |
+| one writes | 0.3 | 0.087, 0.087, 0.086 | 0.088, 0.088, 0.087 |
+| the same, with a replica away | 2 | 0.28, 0.28, 0.28 | 0.50, 0.50, 0.50 |
+
+A replica's memory rose and fell between 131 and 169 MB while its vaults grew from 4 to 20 MB. With all 400 agents started at once on empty disks, the last had its inputs back in 1.6 to 1.7 s.
+
+### Reading
+
+One replica and its reader shared 3 cores, over loopback. `bench/history` made the ledgers, whose dispatches have no exchanges. Each figure is one run.
+
+| | 9,000 buses, 40 regions | 70,000 buses, 400 regions |
+| --- | --- | --- |
+| `statement` of the pool, over the API | 20 s a month | 3.5 s a day |
+| `statement --region` | 11 s a month | 2.4 s a day |
+| `/v1/statement` of the pool | 5 s a month | |
+| `/v1/summaries`, to 32 readers | 4,000 a second | 4,000 a second |
+| A day's series, for its first reader | 0.2 s | 2.3 s |
+| The same after that, to 32 readers | 2,400 a second | 2,500 a second |
+
+`statement --agent` took 1.6 s for a day of a region of 256 buses. [The journal](operators-tasks.md) times an operator's other tasks.
