@@ -1,7 +1,7 @@
 # The hard days, before and after
 
 At `e9d505af` four of the [hard days](../../docs/performance.md) ended in central solves. The solver was changed to cure that, and was tried in one process, by `internal/lab/scale`.
-Here real processes play `e9d505af` (old) and `3872f25c` (new). **Three of the four are cured. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
+Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the four are cured. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
 
 ## Method
 
@@ -63,7 +63,7 @@ One run of the old program on another seed had these, as cold, calm and slowest 
   In one process it did not. So that is no test of whether a pool gives up the rounds: only a drill has leaders whose time runs out.
 - **`forty`.** Its first leader is deposed after 11 s in both programs. The new one had six turns and 15 rounds in that interval, and changed its leader in each of the others.
   A round has a solve of 1.2 to 1.8 s, and the large region's report of 0.3 to 1 MB. The regions were asked for their data, the critical path waits from 31 s on, and the interval was refused 23 s later.
-  In one process the rounds clear it, and the central solve failed its own check in both programs. `efe8a5a8` [mends that](../bugs/market/terms-that-fade-away.md), and was not timed.
+  In one process the rounds clear it, and the central solve failed its own check in both programs. `e5bbe847` [mends that](../bugs/market/terms-that-fade-away.md), and was not timed.
 - **Honest leaders are deposed** in most of the intervals of `shortage`, `congestion` and `cascade` that take over 10 s, old and new. Mostly their share of the deadline has run out.
   In `shortage`, both programs' witnesses also log "it sends agents a header that it does not show the witnesses". Nobody was named.
 - `breakers` has one interval of 8 s in each run, and not always the same one. We did not trace it.

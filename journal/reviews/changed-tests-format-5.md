@@ -19,7 +19,7 @@
 | `solve`: gateways against format 3's figures | Deleted. |
 | `scripts/check-upgrade` | `rolling` is now `running`. The other scenes cover all four formats. An old reader must stop at the switch, but need no longer say why. |
 
-# A second reading, from e9d505af to 9c4d62e7
+# A second reading, from e9d505af to 5aca7f49
 
 A model that wrote none of these changes read each test function that differs, the gate, the checkers and the rig's patch.
 249 names of tests have gone, some by a rename. Most were judged by their names and their authors' notes, and about 25 by their bodies.
@@ -70,7 +70,7 @@ All three leave the stand-in of `withVastLoop`, which is R2. `TestATunerThatStay
 | `client`: `expectFork` and the two tests of silent replicas | Their timing was on a fake clock already. |
 | Floods and costly reports in `node` | They stay on the real clock. |
 | `casefile`: `twoBars`, and the tests of encodings | A rated switch is now a branch, and a new test plays the old fixture. Windows-1252 is an error with its line, and is tested as one. |
-| Flooded, unguarded and lapsed regions | Their rules are gone, and the referee has lost only what it excused. But some of their tests also covered live checks. This reading missed that, and the mutants found it: 44f99ae0 has the new tests. |
+| Flooded, unguarded and lapsed regions | Their rules are gone, and the referee has lost only what it excused. But some of their tests also covered live checks. This reading missed that, and the mutants found it: 88178655 has the new tests. |
 | Dockets and the solver | The lies are restated for the new lists. `eachAuction` and the chain of absences keep their workloads. |
 | The held region | Three open bugs' tests now pass, and `refit_inputs_test.go` has the tie that cannot be closed. The referee's model changed with the rule, by the same author. |
 | `sim`: `TestLiarsGetAForgedDispatchSealedAndVouchedForWhileARegionIsAbsent` | Its decoy could draw the absent agent, and then reached nobody. It now tries each that is present, with the same demands. |

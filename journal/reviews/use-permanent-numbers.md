@@ -1,6 +1,6 @@
 # Permanent numbers, cables and format 5, as a user meets them
 
-A model that wrote none of that code played real pools of four agents and three replicas, with a period of 2 s, from a875bf08 to 9c4d62e7. It read the code for leads first.
+A model that wrote none of that code played real pools of four agents and three replicas, with a period of 2 s, from 34ff01c2 to 5aca7f49. It read the code for leads first.
 Each find repeated on unchanged programs, and passes with `--control`, which leaves its trigger out. The grids had about ten buses, and no independent solver checked a dispatch.
 
 ## What held
@@ -44,7 +44,7 @@ print("absent:", amend({1: "a1/region.json", 2: "a2/region.json"}, "--early")["a
 
 ### Bars that swapped when their coupler opened
 
-Closed, the bar with the most loads was the bus. Open, it was that with the most terminals. The loads in force changed sides, and 10 MW were shed at $5,000. 9c4d62e7 has one rule for both.
+Closed, the bar with the most loads was the bus. Open, it was that with the most terminals. The loads in force changed sides, and 10 MW were shed at $5,000. 5aca7f49 has one rule for both.
 
 ```python
 from pool import *
@@ -55,7 +55,7 @@ print("violations:", amend(recut([1, 2, 3, 4], "2.raw", raw(coupler=int(CONTROL)
 
 ### A leakage that was counted twice
 
-A line's status was edited in `region.json`, which left its leakage in the shunt. An input that closed it added that again: 115 and 120 MW. Since 9c4d62e7 the file says which leakages a shunt has.
+A line's status was edited in `region.json`, which left its leakage in the shunt. An input that closed it added that again: 115 and 120 MW. Since 5aca7f49 the file says which leakages a shunt has.
 
 ```python
 from pool import *
