@@ -1,7 +1,7 @@
 # The hard days, before and after
 
 At `e9d505af` four of the [hard days](../../docs/performance.md) ended in central solves. The solver was changed to cure that, and was tried in one process, by `internal/lab/scale`.
-Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the four are cured. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
+Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the four no longer disclose their data. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
 
 ## Method
 
@@ -9,7 +9,7 @@ Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the f
 
 The seed was new. Each batch had a fresh virtual machine with 32 AMD EPYC cores that ran nothing else, and the two programs took turns. No answer was judged.
 The host withheld 4% and 5% in two old runs, and 1% at most in the others that `hard-days` finished. Three runs of each were planned, and there was time for those below.
-`forty-site`, `lists` and `worst` were not played. Nor was the old program on `narrow`, `switching` or `site`.
+`forty-site` and `worst` were not played. Nor was the old program on `narrow`, `switching` or `site`.
 
 ## Every run
 
@@ -115,3 +115,12 @@ The critical path follows. No packet was lost.
 | | 4 | 0.32 | 3.51 | 6.37 | 0.43 | 4.94 | 0.76 | 2.18 | 1.19 | 0.00 | 0.01 | 0.43 | 0.07 |
 | | 5 | 0.28 | 3.12 | 3.67 | 0.24 | 2.29 | 1.20 | 2.42 | 1.33 | 0.00 | 0.01 | 0.33 | 0.04 |
 | | 6 | 0.45 | 3.56 | 6.41 | 0.76 | 5.59 | 1.30 | 2.66 | 1.17 | 0.01 | 0.01 | 0.27 | 0.04 |
+
+## After the correction of the central solve
+
+One run each of `0b5d4b84`, on the same seed and kind of machine, not judged.
+
+| row | cold | calm | slowest hard | MB | |
+| --- | --- | --- | --- | --- | --- |
+| `forty` | 56.47, **refused** | 12.44 | 22.45 | 118 27 22 57 54 67 | Its first interval still ends in a central solve. The correction did not save it. |
+| `lists` | 24.24 | 7.23 | 11.01 | 370 84 81 96 90 95 | All were saved, with no central solve. `e9d505af` turns this list away. |
