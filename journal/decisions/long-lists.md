@@ -4,12 +4,10 @@
 every interval. Tieline refused that list. With the caps lifted, every brief had an entry for each contingency and every lost unit in full,
 and each region checked each of its lines against each unit.
 
-[The next step](long-lists/unfinished.patch) is written, but is not yet in the program.
-
 **Method.** Figures are from `internal/lab/scale -witness`: 400 agents, a leader and one witness in one process, seed 1 of the workload named.
 They are processor seconds of the whole process and bytes both ways, for interval 3 (calm) and interval 5 (ten lines open, and ten close).
 The machine was overloaded, so wall times mean nothing, and processor times of one program varied by a fifth. Each is one run.
-`scale` sends each brief whole, where a real pool leaves out the single outages' lines that an agent holds.
+In this table each brief was sent whole. `scale` now leaves out what an agent holds, as a real pool does.
 
 | `switch=10` and | calm: s | MB | switched: s | MB | peak GB |
 | --- | --- | --- | --- | --- | --- |
@@ -35,7 +33,7 @@ and leaving the ties to the owners takes that from 8.3 s to 1.2. Every interval'
 | Put each contingency at new flows, and hash it, once in a replica and once in its region | 33,000 × 2 × about 3 µs | 0.2 s |
 | Each against the lines of its own region, in two screenings and two audits | 33,000 × 220 lines × 4 × about 1 ns | 0.03 s |
 | Each branch against each region's strongest unit, likewise | 63,000 × 400 × 4 × about 0.3 ns | 0.03 s |
-| After a switching, each contingency's gains and its factors at home, in two replicas and its region | 33,000 × 3 × about 30 µs | 3 s, unless they are kept: see step 3 |
+| After a switching, each contingency's gains and its factors at home, in two replicas and its region | 33,000 × 3 × about 30 µs | 3 s, unless they are kept |
 | Bytes, if a reader kept the lines that it was shown | 50,000 shown × 3 flows × 16 bytes, and 12,000 paths | 4 MB |
 
 These are counts with guessed unit costs, not measurements. A calm interval is still some thirty times that above the bare grid's.
@@ -80,6 +78,58 @@ No figure that parties must agree on is updated. The factor, the gains and the f
 **A wrong guess:** that the agents' surveys are what a switching costs. They are a third of the processor time, but only 10 ms for each agent, all at once.
 What lies on the critical path is the replica's work.
 
+## What a reader holds
+
+15 of the docket's 23 MB were lines that the reader had been shown in the last interval. It now names the parts that it holds by their hashes, as it does
+single outages' lines, and is sent only their flows. A switching costs only the parts of the regions that switched.
+
+| a calm interval, with the lists of the first table | MB before | after |
+| --- | --- | --- |
+| 70k | 48 | 31 |
+| 25k | 23 | 18 |
+| 25k in 40 regions | 15 | 6 |
+
+Some of that is the single outages' lines, which `scale` did not leave out before. Those were 7 MB at 70k, so the parts gain at least 10.
+With a tenth of that list, 70k takes 23 MB. So ten times the list adds about a third, in `scale`, which sends each report to one replica.
+It costs about 0.3 s of 4.4 at 25k, in naming, restoring and more hashes.
+
+## A region's own lines
+
+Each contingency's factors on its own region's lines were kept, and worked out again after a switching anywhere: one solve for each member.
+The search now sends 32 contingencies through one solve, at their flows, and keeps nothing. A large region's search and check also take several cores.
+
+| 25k with its list | before | after |
+| --- | --- | --- |
+| 400 regions: that search in a calm interval; in a switched one | 0.09 s; 0.23 | 0.19; 0.20 |
+| 40 regions, one with 22%: the slowest agent's seal after a switching, on one core | 0.39 | 0.10 |
+
+So it is a small loss in a calm pool of small regions, and it is for the large ones. In 40 regions the whole interval's processor time was no lower.
+
+**Breakers** have no flow in such a solve. But none carries more than all that enters and leaves its knot of closed breakers, and that rules out nearly all.
+
+## Contingencies that open a breaker
+
+With node-breaker detail at a tenth of the substations, over a quarter of the list opens a breaker. Each took solves to 32 digits on the whole skeleton,
+in every agent, and a column for every branch. But all that leaves the substation is small and known to 16 digits of its own. So a *tame* trip needs fine parts only among its
+members and the breakers beside them, and is bounded as any other is. In 678 tame trips no factor differed by more than 5 × 10⁻¹³ from the old way's.
+
+A trip is not tame if its breaker joins two boundary buses, if it loses a unit too, or if its gains magnify rounding. Those are now nearly all of the cost:
+
+| after the change | cold | calm | switched or storm | peak |
+| --- | --- | --- | --- | --- |
+| `10k+breakers=10+named=4300+lost-units=430+switch=10` | 357 s | 3.3 | 206, of which 187 in those | 24 GB |
+| `10k+giant=22+regions=40+breakers=10`, that list, `storm=30` | 16 | 1.4 | 25, of which 16 in those | 1.6 GB |
+
+There is no figure from before: the first did not end its first interval in the five minutes that it was given, on a loaded machine. The second was not tried.
+
+## Answers that were judged
+
+`judge-large` passed `10k+named=8000+lost-units=900+ramps=1+storm=30` in `solve`, and a drill of `10k+named=20000+lost-units=1500+switch=10` with a deadline of 200 s.
+It found nothing wrong with the first three intervals of 70k in 40 regions with the whole list, but failed the first for taking 101 s on the loaded machine. It was stopped there.
+Those were before the last three sections' changes. With them, it passed the second row of the last table.
+
+One drill of 70k with the whole list was played, on a machine with a load of 130, and every interval was refused for time. That row has not been timed on quiet cores.
+
 ## Who checks each field
 
 | field | checked by |
@@ -88,6 +138,7 @@ What lies on the critical path is the replica's work.
 | A region's own lists | That region or its auditors make them afresh (`checkOwnLists`). |
 | `Starts` | Their paths, and one account of each number (`openStarts`). The bounds must rule out the rest (`checkShowsEnough`). |
 | `Shared` | Its path (`openShared`), and the reader's own part to the bit (`takeOwn`). |
+| `Known.Named`, `Part.Known` | They only choose what is sent. A restored part must still have its digest, and each that is held serves once. |
 | `Remnants` | Every region checks each one's balance, since most are no longer shown its contingency (`checkRemnant`). |
 
 `TestNoBoundHidesANamedPairWhateverAReplicaHasKept` switches a lattice at random, with islands, breakers, capacitors and units that take power. A replica that keeps
@@ -99,12 +150,23 @@ contingency whose branches are another region's, as they can a single outage. No
 
 ## What is left
 
+What readers hold, the search of a region's own lines and tame trips have had less testing than the rest. They have passed the long tests of named contingencies in
+`contingency`, `coordinator` and `sim`, and one run of `scale` under the race detector. `scripts/mutants`, the drills and the whole gate have not been run on them.
+
 Each step has its own files, so they can be done side by side.
 
 | | step | files | why |
 | --- | --- | --- | --- |
-| 1 | Bound the contingencies that open a breaker | `wide_trip.go`, `event.go` | Each is still shown to every region, takes solves with fine parts on the whole skeleton, and has a column for every branch. A list with thousands of those cannot run. |
-| 2 | Let a reader keep the parts that it was shown | `known.go`, `docket_make.go`, `part.go` | 15 of the docket's 23 MB are lines that the reader had in the last interval. |
-| 3 | Search a region's own lines without keeping factors | `exposure.go`, `pickup.go`, `sparse/tour.go` | They are worked out again after any switching anywhere, one solve for each member. In a region of 15,000 buses that is seconds. |
-| 4 | Raise the caps on buses, and time every cap | `grid/size.go`, `protocol/limits` | Only the caps on contingencies are raised. |
-| 5 | Prepare in idle time; cut the package | | Not begun. |
+| 1 | Bound the trips that are not tame | `wide_trip.go`, `event.go`, `docket_make.go` | Each is shown to every region, which solves the whole skeleton for it. So the worst day cannot run yet. See below. |
+| 2 | Couple a breaker's members by their paths | `part.go`, `short.go`, `sparse/paths.go` | Each stiff member still takes a solve to 32 digits of its whole region, whenever that switches. One pass of refinement on the knot alone would do. |
+| 3 | Spare a look that has found nothing before | `exposure.go`, `sighting.go` | `fromAfar` is a tenth of a calm interval. The growth of a region's inflows bounds what a line's last look can have missed. |
+| 4 | Send only a switching's product | `known.go`, `known_parts.go` | A region that switches has all its lines sent again, though they change by rank one. In 40 regions that is nearly always. |
+| 5 | Sharpen by trails | `named.go` | A trip with gains over 1,000 takes fine solves of the skeleton in every reader: 2.2 s of 31 after a switching. |
+| 6 | Raise the caps on buses, and time every cap | `grid/size.go`, `protocol/limits` | Only the caps on contingencies are raised, and 33,000 is the most that was run. A replica's levels grow with its branches times the regions that have units, which is gigabytes at 4,000 regions. A docket that shows nearly all of a long list can pass a small pool's ceiling on frames. |
+| 7 | Prepare in idle time; cut the package; have another attack the messages | | Not begun. |
+
+**For step 1.** Such a trip sends about 10¹⁵ MW between boundary buses that breakers join, so no reach bounds it. Give all the buses of that knot one of their angles. The change is
+then what ordinary injections at the knot and its neighbours would cause, and it is the true one for every branch that does not end in the knot. So it has a strength,
+if a region's ports include the far ends of the ties that end in it. Only the regions with a tie at the knot need be shown it whatever its grade.
+
+Each party's own memory is not measured yet in a pool that saves its intervals. In the drill that was refused, a replica had 3.9 GB.

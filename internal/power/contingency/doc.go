@@ -26,6 +26,6 @@
 //
 // A named contingency loses several branches (named.go, graph.go), and perhaps units (pickup.go, fleet.go). The replicas work it
 // out from the regions' [Part]s, and screen every line against it (faults.go). A brief's [Docket] lets each region do the same
-// for its own lines (docket.go). Both search as exposure.go and search_units.go do. The reach rules out far contingencies
-// that lose only branches, and levers.go those that lose units.
+// for its own lines (docket.go). Both search as exposure.go, search_home.go and search_units.go do. The reach rules out
+// far contingencies that lose only branches, and levers.go those that lose units. See tame_trip.go for those that open a breaker.
 package contingency

@@ -83,9 +83,9 @@ type Shared struct {
 // A filed contingency is a fault at a dispatch's flows.
 type filed struct {
 	*fault
-	carrying []Part        // its parts with their flows
-	digests  []merkle.Hash // of those
-	digest   merkle.Hash
+	carrying        []Part        // its parts with their flows
+	shapes, digests []merkle.Hash // of those
+	digest          merkle.Hash
 	// Only one that is guarded has these.
 	events [2]*event // as it was scheduled, and as it is published
 	kind   kind
@@ -94,8 +94,12 @@ type filed struct {
 
 // file takes a fault's parts with their flows.
 func (f *fault) file(carrying []Part) *filed {
-	digests := digestsOf(carrying)
-	c := &filed{fault: f, carrying: carrying, digests: digests, digest: digestOf(digests)}
+	c := &filed{fault: f, carrying: carrying}
+	for i := range carrying {
+		c.shapes = append(c.shapes, carrying[i].shape())
+		c.digests = append(c.digests, carrying[i].digest(c.shapes[i]))
+	}
+	c.digest = digestOf(c.digests)
 	if f.fate != guarded {
 		return c
 	}
@@ -133,7 +137,7 @@ func strongestFirst(a, b *filed) int {
 func digestsOf(parts []Part) []merkle.Hash {
 	digests := make([]merkle.Hash, len(parts))
 	for i := range parts {
-		digests[i] = parts[i].digest()
+		digests[i] = parts[i].Digest()
 	}
 	return digests
 }

@@ -20,82 +20,114 @@ func (n *namedAudit) tasks(do visit) (tasks []task) {
 	for i := range n.docket.Remnants {
 		tasks = append(tasks, func() error { return n.checkRemnant(&n.docket.Remnants[i]) })
 	}
-	for _, own := range n.own.parts {
-		tasks = append(tasks, func() error { return n.takeOwn(own) })
+	for run := range slices.Chunk(n.own.parts, namedPerRun) {
+		tasks = append(tasks, func() error { return n.takeOwn(run) })
 	}
 	tasks = append(tasks, n.checkOwnLists, n.checkCount)
-	for _, e := range n.shown {
-		tasks = append(tasks, func() error { return n.takeShown(e) })
+	for run := range slices.Chunk(n.shown, namedPerRun) {
+		tasks = append(tasks, func() error { return n.takeShown(run) })
 	}
 	return append(tasks, func() error { return n.eachPair(do) })
 }
 
-// takeOwn works out a contingency in which the region has a part.
-func (n *namedAudit) takeOwn(own numberedPart) error {
-	fleet := n.fleetFor(own.number)
-	part := n.exposure.pickingUp(own.Part, own.number, fleet)
-	part = part.carrying(func(id int) carried { return n.carried[n.exposure.at[id]] })
-	parts, place := []Part{part}, 0
-	byNumber := func(s Shared, number int) int { return s.Number - number }
-	at, isShared := slices.BinarySearchFunc(n.docket.Shared, own.number, byNumber)
-	if isShared {
-		place = n.docket.Shared[at].placeOf(n.regionIndex)
-		parts = slices.Insert(slices.Clone(n.docket.Shared[at].Others), place, part)
+// namedPerRun bounds how far a step can overrun its budget. A run's contingencies are worked out on several cores.
+const namedPerRun = 32
+
+// An account is a contingency's parts with their flows, from a sender who may be hostile.
+type account struct {
+	number int
+	parts  []Part
+	filed  *filed // once it is worked out
+}
+
+// takeOwn works out some contingencies in which the region has a part.
+func (n *namedAudit) takeOwn(run []numberedPart) error {
+	accounts := make([]account, len(run))
+	for i, own := range run {
+		part := n.exposure.pickingUp(own.Part, own.number, n.fleetFor(own.number))
+		parts := []Part{part.carrying(func(id int) carried { return n.carried[n.exposure.at[id]] })}
+		if s := n.docket.shared(own.number); s != nil {
+			parts = slices.Insert(slices.Clone(s.Others), s.placeOf(n.regionIndex), parts[0])
+		}
+		accounts[i] = account{own.number, parts, n.screener.filedWith(own.number, parts)}
 	}
-	c, err := n.workOut(own.number, parts, fleet)
+	if err := n.workOut(accounts); err != nil {
+		return err
+	}
+	for _, a := range accounts {
+		c, s := a.filed, n.docket.shared(a.number)
+		if s != nil && c.digests[s.placeOf(n.regionIndex)] != s.Own {
+			return fmt.Errorf("the region's part of named contingency %d is misstated", a.number)
+		}
+		c.countIn(&n.counted, n.regionIndex)
+		if c.fate == guarded {
+			n.ownLists[c.kind] = append(n.ownLists[c.kind], c)
+		}
+	}
+	return nil
+}
+
+// shared takes an opened docket. It returns nil for a contingency that is local.
+func (d *Docket) shared(number int) *Shared {
+	at, found := slices.BinarySearchFunc(d.Shared, number, func(s Shared, number int) int { return s.Number - number })
+	if !found {
+		return nil
+	}
+	return &d.Shared[at]
+}
+
+// takeShown works out some contingencies of other regions.
+func (n *namedAudit) takeShown(run []*Entry) error {
+	accounts := make([]account, len(run))
+	for i, e := range run {
+		accounts[i] = account{e.Number, e.Parts, n.filedAlready(e)}
+	}
+	if err := n.workOut(accounts); err != nil {
+		return err
+	}
+	for i, a := range accounts {
+		if a.filed.fate != guarded || a.filed.grade != run[i].Grade {
+			return fmt.Errorf("named contingency %d is wrongly guarded against, or graded", a.number)
+		}
+	}
+	return nil
+}
+
+// workOut files each of some accounts that is not filed yet, and keeps the events of all that are guarded.
+func (n *namedAudit) workOut(accounts []account) error {
+	x := n.exposure
+	eachNs := n.skeleton.tripNs(n.regionIndex)
+	err := dense.CheckEach(len(accounts), eachNs, func(i int) (err error) {
+		if a := &accounts[i]; a.filed == nil {
+			a.filed, err = n.fileAfresh(a.number, a.parts)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if isShared && c.digests[place] != n.docket.Shared[at].Own {
-		return fmt.Errorf("the region's part of named contingency %d is misstated", own.number)
-	}
-	c.countIn(&n.counted, n.regionIndex)
-	if c.fate == guarded {
-		n.ownLists[c.kind] = append(n.ownLists[c.kind], c)
-		n.keep(c)
-	}
-	return nil
-}
-
-// takeShown works out a contingency of other regions.
-func (n *namedAudit) takeShown(e *Entry) (err error) {
-	c := e.filed
-	if !n.filedAlready(e) {
-		c, err = n.workOut(e.Number, e.Parts, n.fleetFor(e.Number))
-		if err != nil {
-			return err
+	var events []*event
+	for _, a := range accounts {
+		if t := a.filed.trip; t != nil && t != x.audited[a.number].tripIfAny() {
+			*n.budget -= Budget(len(t.members))
+		}
+		x.audited[a.number] = a.filed.fault
+		if a.filed.fate == guarded {
+			n.events[a.number], events = a.filed.events, append(events, a.filed.events[0])
 		}
 	}
-	if c.fate != guarded || c.grade != e.Grade {
-		return fmt.Errorf("named contingency %d is wrongly guarded against, or graded", e.Number)
-	}
-	n.keep(c)
+	n.budget.Spend(x.findColumns(events))
 	return nil
 }
 
-// keep takes a contingency that is guarded.
-func (n *namedAudit) keep(c *filed) {
-	n.events[c.number] = c.events
-	n.budget.Spend(n.exposure.sweepAll(c.events[:1]))
-}
-
-// workOut takes a contingency's parts with their flows, from a sender who may be hostile.
-func (n *namedAudit) workOut(number int, parts []Part, fleet *fleet) (*filed, error) {
-	if c := n.screener.filedWith(number, parts); c != nil {
-		return c, nil
-	}
-	named := n.under.Named[number-1]
-	if !n.skeleton.fitsParts(named, parts) {
+// fileAfresh changes nothing, so that several can run at once.
+func (n *namedAudit) fileAfresh(number int, parts []Part) (*filed, error) {
+	if !n.skeleton.fitsParts(n.under.Named[number-1], parts) {
 		return nil, fmt.Errorf("named contingency %d is not described in the pool's network", number)
 	}
-	last := n.exposure.audited[number]
-	f := n.skeleton.newFault(number, n.under, parts, n.docket.Busy, fleet, last)
+	f := n.skeleton.newFault(number, n.under, parts, n.docket.Busy, n.fleetFor(number), n.exposure.audited[number])
 	if n.own.has(number) {
 		f = f.vetted()
-	}
-	n.exposure.audited[number] = f
-	if f.trip != last.tripIfAny() {
-		*n.budget -= Budget(len(named.Branches) + len(named.Gens))
 	}
 	if f.needsRemnant() {
 		return nil, fmt.Errorf("what survives named contingency %d is not shown", number)
@@ -230,7 +262,7 @@ func (n *namedAudit) visitPair(at int, events [2]*event, do visit) error {
 	if x.isTie(at) {
 		sizeMW += math.Abs(x.branches[x.targets[at].index].shiftMW)
 	}
-	blur := dense.Largest(scheduled.gains...)
+	blur := scheduled.blur()
 	doubtMW := lastDigits*sizeMW + refinedMW(pair.Factor, blur, scheduled.flowsMW...)
 	if pair.Factor == 0 {
 		doubtMW += faintMW

@@ -102,17 +102,17 @@ func (s *Shared) placeOf(regionIndex int) (at int) {
 // openStarts sees that each is that of a list in the dispatch, and that all give one account of each contingency.
 func (n *namedAudit) openStarts() error {
 	d, regions, last := n.docket, len(n.skeleton.regions), -1
-	accounts := map[int]Tail{} // the digest and the grade, by number
+	known := map[int]Tail{} // the digest and the grade, by number
 	for i := range d.Starts {
 		s := &d.Starts[i]
 		tail := s.Rest
 		for at := range slices.Backward(s.Entries) {
 			e := &s.Entries[at]
-			account := Tail{n.digestOfEntry(e), e.Grade}
-			if before, known := accounts[e.Number]; known && before != account {
+			mark := Tail{n.digestOfEntry(e), e.Grade}
+			if before, seen := known[e.Number]; seen && before != mark {
 				return fmt.Errorf("there are two accounts of named contingency %d", e.Number)
 			}
-			accounts[e.Number], tail = account, tail.before(e.Number, e.Grade, account.Hash)
+			known[e.Number], tail = mark, tail.before(e.Number, e.Grade, mark.Hash)
 		}
 		if s.List <= last || !merkle.Verify(d.Root, tail.leaf(), s.List, len(d.Tops), s.Path) || tail.Grade != d.Tops[s.List] {
 			return errors.New("a list of named contingencies is not shown as the dispatch has it")
@@ -143,15 +143,20 @@ func (n *namedAudit) digestOfEntry(e *Entry) merkle.Hash {
 	switch {
 	case len(e.Parts) == 0:
 		return e.Digest
-	case n.filedAlready(e):
+	case n.filedAlready(e) != nil:
 		return e.filed.digest
 	}
 	return digestOf(digestsOf(e.Parts))
 }
 
-// filedAlready reports whether a replica is auditing its own work. It audits every region, and would otherwise
+// filedAlready returns nil unless a replica is auditing its own work. It audits every region, and would otherwise
 // work out each contingency again for all that are shown it.
-func (n *namedAudit) filedAlready(e *Entry) bool { return n.screener != nil && e.filed != nil }
+func (n *namedAudit) filedAlready(e *Entry) *filed {
+	if n.screener == nil {
+		return nil
+	}
+	return e.filed
+}
 
 // noteShown takes the entries of a start that have their parts.
 func (n *namedAudit) noteShown(s *Start) error {

@@ -7,7 +7,6 @@ import (
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // An exposure is how the named contingencies move all of one region's branches. A replica screens with it, and an audit checks with it.
@@ -18,6 +17,8 @@ type exposure struct {
 	at      map[int]int // by ID
 	effects map[int]*effect
 	audited map[int]*fault // an agent keeps these from one audit to the next
+
+	anglesFrom map[int][][]float64 // by region and port: see findBoundaryAngles
 
 	capacities   Capacities // the region's own
 	fleet        *fleet     // the last that was asked about
@@ -35,16 +36,10 @@ type target struct {
 type effect struct {
 	*trip
 	factors map[int][]float64 // by target, as they are asked for
-	// Only a region that has a part has these: its lines with a factor over smallFactor, and their factors roughly.
-	swept bool
-	moved []int32
-	rough []float32
-	// A trip that has leads has these in their place, and so has every region for one that is felt everywhere: see columnsOf.
+	// A region has columns for a trip that is felt everywhere, and for one that has leads if it has a part: see columnsOf.
 	columns   [][]float64
 	onTargets map[int][]float64 // see fromLeadsOf
 }
-
-const smallFactor = 1e-3
 
 // exposedTo returns the patch's exposure, which lasts as long as its region's network does. That is nil if the region is undispatched.
 func (p *Patch) exposedTo(in *Inside, own Capacities) *exposure {
@@ -133,6 +128,10 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 		}
 		return shares
 	}
+	if f.tame != nil && x.besideOpened(at, f.trip) {
+		x.findFactorsInKnots(e)
+		return e.factors[at]
+	}
 	moves, coupled := x.movable(at)
 	if moves {
 		shares = f.carriedBy(&x.branches[t.index])
@@ -151,6 +150,11 @@ func (x *exposure) movable(at int) (moves, coupled bool) {
 	t := x.targets[at]
 	moves = t.index >= 0 && !x.branches[t.index].unmoved()
 	return moves, !x.isTie(at) && (moves || t.index < 0 && !x.inside.stub[at])
+}
+
+func (x *exposure) coupled(at int) bool {
+	_, coupled := x.movable(at)
+	return coupled
 }
 
 // pair works out a target's limit for a guarded fault, and reports whether it is a real one.
@@ -183,13 +187,12 @@ func (x *exposure) afterMW(at int, e *event, flowMW float64) float64 {
 	return flowMW
 }
 
-// sweepAll finds the lines that each of some faults moves, if the region has a part in it or it is felt everywhere.
-// It returns how many products that took.
-func (x *exposure) sweepAll(events []*event) int {
+// findColumns does so for each of some events that needs them here. It returns how many products that took.
+func (x *exposure) findColumns(events []*event) int {
 	var fresh []*effect
 	for _, e := range events {
-		felt := e.partOf(x.regionIndex) != nil || e.feltEverywhere() && x.inside != nil
-		if felt && !x.effectOf(e.fault).swept {
+		needed := e.feltEverywhere() || len(e.leads) > 0 && e.partOf(x.regionIndex) != nil
+		if needed && x.inside != nil && x.effectOf(e.fault).columns == nil {
 			fresh = append(fresh, x.effectOf(e.fault))
 		}
 	}
@@ -199,46 +202,10 @@ func (x *exposure) sweepAll(events []*event) int {
 	products := 8 * (x.inside.paths.Factor().Size() + len(x.inside.lines))
 	dense.InRuns(len(fresh), products, func(from, to int) {
 		for _, e := range fresh[from:to] {
-			x.sweep(e)
+			x.columnsOf(e, false)
 		}
 	})
 	return products * len(fresh)
-}
-
-// sweep solves the region's network for 1 MW sent along each branch that opens.
-func (x *exposure) sweep(e *effect) {
-	e.swept = true
-	if e.wide != nil || len(e.leads) > 0 {
-		x.columnsOf(e, false)
-		return
-	}
-	in := x.inside
-	angles := make([]sparse.Vector, len(e.opened))
-	for i := range e.opened {
-		k := &e.opened[i].branch
-		angles[i] = sparse.NewVector(make([]float64, in.paths.Nodes()), in.stiff)
-		if l, own := in.line(k.id); own {
-			angles[i].Move(in.paths.Edges()[l].From, in.paths.Edges()[l].To, 1, -1)
-		}
-		angles[i].Solve(in.paths.Factor(), sparse.Plain(x.boundaryAngles(k)))
-	}
-	shares, factors := make([]float64, len(angles)), []float64(nil)
-	for l, edge := range in.paths.Edges() {
-		for i := range angles {
-			shares[i] = edge.Weight * angles[i].Between(edge.From, edge.To)
-		}
-		factors = e.factorsFrom(shares, factors[:0])
-		if i := x.targets[l].index; i >= 0 && x.branches[i].stiffTerms { // the angles at the boundary have too few digits for it
-			factors = slices.Repeat([]float64{math.NaN()}, len(factors))
-		}
-		if in.stub[l] || within(smallFactor/2, factors...) {
-			continue
-		}
-		e.moved = append(e.moved, int32(l))
-		for _, factor := range factors {
-			e.rough = append(e.rough, float32(factor))
-		}
-	}
 }
 
 // A search visits each pair of a target and an event that may take its flow above its floor, and some others.
@@ -311,102 +278,125 @@ func strongerFirst(a, b *event) int {
 
 func (s *search) run(r *roll) {
 	dear := slices.Concat(r.unbounded, r.byRegion[producers][s.regionIndex], r.byRegion[anyUnits][s.regionIndex])
-	s.sweepAll(dear)
+	s.findColumns(dear)
 	afterMW := make([]float64, len(s.targets))
 	for _, e := range dear {
 		s.byColumns(e, afterMW)
 	}
-	shares, giveBack := s.skeleton.borrow()
-	defer giveBack()
 	if len(r.all) > 0 {
 		s.atHome(r.byRegion[branchesOnly][s.regionIndex])
-		s.branchesAfar(r, shares)
+		s.branchesAfar(r)
 	}
 	if len(r.withUnits) > 0 {
-		s.unitsAfar(r, shares)
+		s.unitsAfar(r)
+	}
+}
+
+// A sighted pair is one that an estimate has not ruled out.
+type sighted struct {
+	at int
+	*event
+	mostMW float64 // that the target may carry
+}
+
+// visitSighted passes over each pair that the visits before it have ruled out.
+func (s *search) visitSighted(runs [][]sighted) {
+	for _, run := range runs {
+		for _, pair := range run {
+			if !(pair.mostMW <= s.floorsMW[pair.at]) {
+				s.visit(pair.at, pair.event)
+			}
+		}
+	}
+}
+
+// A scout estimates the pairs of some targets, beside other scouts. So it changes nothing of its search.
+type scout struct {
+	*search
+	shares []float64 // scratch
+	found  []sighted
+}
+
+// note takes a pair, and the most that its target may carry.
+func (s *scout) note(at int, e *event, mostMW float64) {
+	if !(mostMW <= s.floorsMW[at]) {
+		s.found = append(s.found, sighted{at, e, mostMW})
+	}
+}
+
+// eachTarget has scouts look at all that have a floor, and visits what they find. A large region takes several cores.
+func (s *search) eachTarget(look func(s *scout, at int)) {
+	const targetNs, atOnce = 2000, 2048 // the second bounds the pairs that wait for a visit
+	for first := 0; first < len(s.targets); first += atOnce {
+		s.visitSighted(dense.MapRuns(min(atOnce, len(s.targets)-first), targetNs, func(from, to int) []sighted {
+			shares, giveBack := s.skeleton.borrow()
+			defer giveBack()
+			scout := &scout{search: s, shares: shares}
+			for at := first + from; at < first+to; at++ {
+				if !math.IsInf(s.floorsMW[at], 1) {
+					look(scout, at)
+				}
+			}
+			return scout.found
+		}))
 	}
 }
 
 // branchesAfar searches every target, for the events that lose only branches and reach it through the skeleton.
-func (s *search) branchesAfar(r *roll, shares []float64) {
+func (s *search) branchesAfar(r *roll) {
 	away := slices.IndexFunc(r.all, func(e *event) bool { return e.partOf(s.regionIndex) == nil })
-	for at, t := range s.targets {
-		switch {
-		case math.IsInf(s.floorsMW[at], 1):
+	s.eachTarget(func(s *scout, at int) {
+		first := away // of those that leave the target alone, which stands for them all
+		switch t := s.targets[at]; {
 		case t.index >= 0 && !s.branches[t.index].unmoved():
-			s.fromAllAfar(at, r, shares)
+			s.fromAllAfar(at, r)
+			return
 		case s.roomMW(at) >= 0:
-		case s.isTie(at): // nothing moves it, so the first stands for all
-			s.visit(at, r.all[0])
-		case away >= 0:
-			s.visit(at, r.all[away])
+			return
+		case !s.coupled(at):
+			first = slices.IndexFunc(r.all, func(e *event) bool { return !e.opens(t.id) })
 		}
-	}
-}
-
-// atHome searches the region's lines, for the events in which it has a part.
-func (s *search) atHome(events []*event) {
-	s.sweepAll(events)
-	mostMW := 0.0
-	for _, e := range events {
-		effect := s.effectOf(e.fault)
-		for n, at := range effect.moved {
-			mw, doubtMW := s.flowsMW[at], smallFactor*e.sizeMW
-			for i, factor := range effect.rough[n*len(e.opened):][:len(e.opened)] {
-				mw += float64(factor) * e.flowsMW[i]
-			}
-			if !math.IsInf(s.floorsMW[at], 1) && !(math.Abs(mw)+doubtMW <= s.floorsMW[at]) {
-				s.visit(int(at), e)
-			}
+		if first >= 0 {
+			s.note(at, r.all[first], math.Inf(1))
 		}
-		mostMW = max(mostMW, smallFactor*e.sizeMW)
-	}
-	for at := range s.targets {
-		if s.isTie(at) || !(s.roomMW(at) < mostMW) {
-			continue
-		}
-		for _, e := range events {
-			if _, seen := slices.BinarySearch(s.effectOf(e.fault).moved, int32(at)); !seen && s.roomMW(at) < smallFactor*e.sizeMW {
-				s.visit(at, e)
-			}
-		}
-	}
+	})
 }
 
 // fromAllAfar takes the shorter list: an agent is shown the events of few regions, and few are near to one of a replica's branches.
-func (s *search) fromAllAfar(at int, r *roll, shares []float64) {
-	i := s.targets[at].index
+func (s *scout) fromAllAfar(at int, r *roll) {
+	i, byRegion := s.targets[at].index, r.byRegion[branchesOnly]
 	if s.reach != nil {
 		for _, j := range r.regions {
-			s.fromAfar(at, j, float64(s.reach[i][j]), r.byRegion[branchesOnly][j], shares)
+			s.fromAfar(at, j, float64(s.reach[i][j]), byRegion[j])
 		}
 		return
 	}
+	roomMW, topsMW := s.roomMW(at), r.topsMW[branchesOnly]
 	for _, n := range s.watchOf(i).near {
-		if events := r.byRegion[branchesOnly][n.index]; len(events) > 0 {
-			s.fromAfar(at, int(n.index), float64(n.reach), events, shares)
+		if !(float64(n.reach)*float64(topsMW[n.index]) <= roomMW) {
+			s.fromAfar(at, int(n.index), float64(n.reach), byRegion[n.index])
 		}
 	}
 }
 
 // fromAfar searches one target, for the events that have a part in the region at an index, and reach it only through the skeleton.
 // If none of an event's parts moves the target by its share of the room, then all together do not fill it.
-func (s *search) fromAfar(at, regionIndex int, reach float64, events []*event, shares []float64) {
-	stale := -1.0
+func (s *scout) fromAfar(at, regionIndex int, reach float64, events []*event) {
+	stale, roomMW, isLine := -1.0, s.roomMW(at), !s.isTie(at)
+	if isLine && regionIndex == s.regionIndex {
+		return
+	}
 	for _, e := range events {
-		if reach*e.strengthMW <= s.roomMW(at) {
+		if reach*e.strengthMW <= roomMW {
 			return
 		}
-		if !s.isTie(at) && e.partOf(s.regionIndex) != nil {
+		if isLine && e.partOf(s.regionIndex) != nil {
 			continue
 		}
 		if stale < 0 {
-			stale = s.fill(shares, s.targets[at].index, regionIndex, true)
+			stale = s.fill(s.shares, s.targets[at].index, regionIndex, true)
 		}
-		movedMW := e.movedBy(regionIndex, shares)
-		doubtMW := (stale+noFactor)*e.strengthMW + signedMW
-		if !(math.Abs(s.flowsMW[at]+float64(len(e.parts))*movedMW)+doubtMW <= s.floorsMW[at]) {
-			s.visit(at, e)
-		}
+		movedMW := float64(len(e.parts)) * e.movedBy(regionIndex, s.shares)
+		s.note(at, e, math.Abs(s.flowsMW[at]+movedMW)+(stale+noFactor)*e.strengthMW+signedMW)
 	}
 }

@@ -40,6 +40,11 @@ func (s source) exposure() *exposure { return s.patch.exposedTo(s.inside, s.capa
 // faultNs is the time that it takes to work out a fault afresh, and to screen for it once.
 const faultNs = 60_000
 
+// tripNs is about how long the trails of a fault's members take, in the region at an index.
+func (s *Skeleton) tripNs(regionIndex int) int {
+	return len(s.ports[regionIndex]) * s.trails[regionIndex]().Length
+}
+
 // eventNs is the time that it takes to put a fault at some flows.
 const eventNs = 1000
 

@@ -26,10 +26,11 @@ const (
 	leastKnownTerms = 64
 )
 
-// Known names the lines that a reader holds of the region at an index.
+// Known names the lines that a reader holds of the region at an index, or else its parts of named contingencies.
 type Known struct {
 	Index  int
-	Gaps   []byte // varints: each line's number, less that of the one before
+	Named  bool
+	Gaps   []byte // varints: each one's number, less that of the one before
 	Digest merkle.Hash
 }
 
@@ -45,11 +46,12 @@ type Memory struct {
 
 	reader *Reader
 	lines  map[[2]int]*Outage // by Excerpt.Known, and its number
+	parts  map[[2]int]*Part   // likewise, by Part.Known
 }
 
 // Recall returns what the reader holds now.
 func (r *Reader) Recall() *Memory {
-	m := &Memory{reader: r, lines: map[[2]int]*Outage{}}
+	m := &Memory{reader: r, lines: map[[2]int]*Outage{}, parts: map[[2]int]*Part{}}
 	if r.last != nil {
 		m.add(r.last)
 	}
@@ -59,7 +61,7 @@ func (r *Reader) Recall() *Memory {
 	return m
 }
 
-// add takes as many of a brief's lines as a result has room to name.
+// add takes as many of a brief's lines and parts as a result has room to name.
 func (m *Memory) add(b *Brief) {
 	room := MaxKnownBytes
 	for _, e := range b.Excerpts {
@@ -68,7 +70,7 @@ func (m *Memory) add(b *Brief) {
 			continue
 		}
 		known, held := nameLines(e.Index, lines, room-sha256.Size)
-		if slices.ContainsFunc(m.Known, func(k Known) bool { return k.Index == known.Index && k.Digest == known.Digest }) {
+		if m.names(known) {
 			continue
 		}
 		m.Known, room = append(m.Known, known), room-sha256.Size-len(known.Gaps)
@@ -76,6 +78,13 @@ func (m *Memory) add(b *Brief) {
 			m.lines[[2]int{len(m.Known), o.Branch}] = o
 		}
 	}
+	m.addParts(b.Docket, room)
+}
+
+func (m *Memory) names(known Known) bool {
+	return slices.ContainsFunc(m.Known, func(k Known) bool {
+		return k.Index == known.Index && k.Named == known.Named && k.Digest == known.Digest
+	})
 }
 
 // nameLines names as many of a region's lines as fit in so many bytes, and returns those.
@@ -129,7 +138,7 @@ func (m *Memory) Restore(b *Brief) *Brief {
 		return nil
 	}
 	whole, unused := *b, maps.Clone(m.lines) // each serves once, or a few bytes could stand for a vast brief
-	whole.Excerpts = slices.Clone(b.Excerpts)
+	whole.Excerpts, whole.Docket = slices.Clone(b.Excerpts), m.restoreParts(b.Docket)
 	for i, e := range b.Excerpts {
 		if e.Known == 0 {
 			continue
@@ -157,7 +166,7 @@ func (b *Brief) Abridge(known []Known) {
 		return
 	}
 	short := *b
-	short.Excerpts = slices.Clone(b.Excerpts)
+	short.Excerpts, short.Docket = slices.Clone(b.Excerpts), b.filing.abridged(b.Docket, known)
 	for i, e := range b.Excerpts {
 		at, held := b.linesHeld(known, e.Index)
 		if at < 0 {
@@ -178,7 +187,7 @@ func (b *Brief) Abridge(known []Known) {
 // It tries only two, since each takes a hash of those lines, and an honest reader has no more.
 func (b *Brief) linesHeld(known []Known, index int) (at int, ids []int) {
 	for tried := 0; at < len(known) && tried < 2; at++ {
-		if known[at].Index != index {
+		if known[at].Index != index || known[at].Named {
 			continue
 		}
 		if ids, ok := b.patches[index].linesNamed(known[at]); ok {
@@ -216,23 +225,27 @@ func (b *Brief) AsSent() *Brief {
 // Code implements wire.Value.
 func (k *Known) Code(c *wire.Coder) {
 	wire.Uint(c, &k.Index)
+	c.Bool(&k.Named)
 	c.Bytes(&k.Gaps)
 	c.Fixed(k.Digest[:])
 }
 
 // Bulkiest is the index of the region of whose lines the most terms travel with a brief, or -1 if none do.
 func (b *Brief) Bulkiest() int {
-	index, most := -1, 0
 	if b == nil {
-		return index
+		return -1
 	}
+	terms := map[int]int{}
 	for _, e := range b.AsSent().Excerpts {
-		terms := 0
 		for k := range e.Outages {
-			terms += len(e.Outages[k].Terms)
+			terms[e.Index] += len(e.Outages[k].Terms)
 		}
-		if terms > most {
-			index, most = e.Index, terms
+	}
+	b.AsSent().Docket.eachPart(func(_ int, part *Part) { terms[part.Index] += part.terms() })
+	index, most := -1, 0
+	for _, j := range slices.Sorted(maps.Keys(terms)) {
+		if terms[j] > most {
+			index, most = j, terms[j]
 		}
 	}
 	return index

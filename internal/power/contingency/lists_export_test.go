@@ -43,3 +43,29 @@ func (a *Audit) NamedPairsSeen() (map[Name]float64, error) {
 
 // NamedShown counts the contingencies of other regions that an audit works out.
 func (a *Audit) NamedShown() int { return len(a.named.shown) }
+
+// TameErrors returns, for each tame trip, the most that any of its factors differs from what fine parts give throughout.
+func (c *Screener) TameErrors() (errs []float64) {
+	for _, f := range c.named.all {
+		if f == nil || f.fate != guarded || f.tame == nil {
+			continue
+		}
+		wide, worst := &trip{skeleton: f.skeleton, members: f.members, opened: f.opened}, 0.0
+		if !wide.solveWide() {
+			worst = math.Inf(1)
+		}
+		for i := 0; i < len(c.patches) && wide.wide != nil; i++ {
+			x := c.named.sources[i].exposure()
+			columns := x.wideColumns(wide)
+			for at, t := range x.targets {
+				for k, factor := range x.factors(at, f) {
+					if !f.opens(t.id) {
+						worst = max(worst, math.Abs(factor-columns[k][at]))
+					}
+				}
+			}
+		}
+		errs = append(errs, worst)
+	}
+	return errs
+}

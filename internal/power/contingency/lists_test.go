@@ -29,6 +29,9 @@ type lattice struct {
 	ratesMW  map[int]float64 // by branch
 	flowsMW  map[int]float64 // local ones, likewise
 	known    map[int]*studied
+	readers  [regionCount]contingency.Reader
+	// These count the bytes of the dockets, whole and as they are sent.
+	wholeBytes, sentBytes int
 }
 
 // A studied region is kept until its lines change, as a party keeps it.
@@ -37,7 +40,7 @@ type studied struct {
 	inside *contingency.Inside
 }
 
-const latticeSide, blockSide = 15, 3
+const latticeSide, blockSide, regionCount = 15, 3, 25
 
 func newLattice(seed uint64) *lattice {
 	g := &lattice{Rand: rand.New(rand.NewPCG(seed, 67)), regionOf: map[int]int{}, known: map[int]*studied{}}
@@ -51,6 +54,9 @@ func newLattice(seed uint64) *lattice {
 		if row > 0 && (column == 0 || g.IntN(3) > 0) {
 			g.join(seed, bus-latticeSide, bus)
 		}
+	}
+	for i := 0; seed&2 != 0 && i < 25; i++ {
+		g.detail(1 + g.IntN(latticeSide*latticeSide))
 	}
 	for range 90 {
 		at := 1 + g.IntN(len(g.Buses))
@@ -86,13 +92,36 @@ func (g *lattice) join(seed uint64, from, to int) {
 	g.Branches = append(g.Branches, line)
 }
 
+// detail gives each line at a bus a node of its own, in a ring of closed breakers.
+func (g *lattice) detail(bus int) {
+	last, reactance := bus, []float64{0, 1e-9, 1e-13}[g.IntN(3)]
+	closeBreaker := func(to int) {
+		breaker := grid.CaseBranch{ID: len(g.Branches) + 1, From: last, To: to, InService: true, ReactancePU: reactance}
+		g.Branches, last = append(g.Branches, breaker), to
+	}
+	for i := range g.Branches {
+		if g.Branches[i].To == bus || g.Branches[i].From == bus && g.IntN(2) == 0 {
+			node := g.addBus(g.regionOf[bus])
+			if g.Branches[i].To == bus {
+				g.Branches[i].To = node
+			} else {
+				g.Branches[i].From = node
+			}
+			closeBreaker(node)
+		}
+	}
+	if last != bus {
+		closeBreaker(bus)
+	}
+}
+
 func (g *lattice) drawContingencies() (list []grid.NamedContingency) {
 	for i := range 150 {
 		var named grid.NamedContingency
 		if i%3 == 0 {
 			named.Gens = slices.Compact([]int{1 + g.IntN(len(g.Gens)), 1 + g.IntN(len(g.Gens))}[:1+i%15/12])
 		}
-		bus := 1 + g.IntN(len(g.Buses))
+		bus := g.Branches[g.IntN(len(g.Branches))].From
 		for _, b := range g.Branches {
 			meets := (b.From == bus || b.To == bus) && g.IntN(3) > 0
 			if (meets || g.IntN(4000) == 0) && (i%3 != 0 || i%12 == 0) {
@@ -216,13 +245,29 @@ func (g *lattice) checkFindings(found []contingency.Finding, worstMW map[int]flo
 	return over, nil
 }
 
+// deliver returns each brief as its reader restores it.
+func (g *lattice) deliver(briefs []*contingency.Brief) (arrived []*contingency.Brief, _ error) {
+	for i, b := range briefs {
+		memory := g.readers[i].Recall()
+		b.Abridge(memory.Known)
+		restored := memory.Restore(pooltest.Copy(b.AsSent()))
+		if !wire.Equal(restored, b) {
+			return nil, fmt.Errorf("region %d restores its brief as another", i+1)
+		}
+		memory.Opened(restored)
+		g.wholeBytes, g.sentBytes = g.wholeBytes+wire.Measure(b.Docket).Bytes, g.sentBytes+wire.Measure(b.AsSent().Docket).Bytes
+		arrived = append(arrived, restored)
+	}
+	return arrived, nil
+}
+
 // audit returns the pairs that each region looks at, by index, and how many contingencies they are shown in all.
 func (s snapshot) audit(c *contingency.Screener, under grid.Contingencies, briefs []*contingency.Brief) (
 	seen []map[contingency.Name]float64, shown int, _ error) {
 	angles := func(region int) sparse.Vector { return s.angles[region-1] }
 	for i, b := range briefs {
 		standing := contingency.Standing{View: s.views[i], Angles: angles, BackAngles: angles, Give: noGive, Named: c.CountNamed(i)}
-		a, err := c.Skeleton().Patch(i, &s.views[i], under).Open(standing, pooltest.Copy(b))
+		a, err := c.Skeleton().Patch(i, &s.views[i], under).Open(standing, b)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -256,6 +301,9 @@ func TestNoBoundHidesANamedPairWhateverAReplicaHasKept(t *testing.T) {
 			if over < 50 || shown > all/2 {
 				t.Errorf("only %d branches were over, or the regions were shown %d contingencies of %d", over, shown, all)
 			}
+			if g.sentBytes >= g.wholeBytes {
+				t.Error("no reader was spared a part that it held")
+			}
 		})
 	}
 }
@@ -276,6 +324,10 @@ func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown in
 			return 0, 0, err
 		}
 		dockets = append(dockets, wire.Encode(committed{briefs[0].Docket}))
+		briefs, err = g.deliver(briefs)
+		if err != nil {
+			return 0, 0, err
+		}
 		var seen []map[contingency.Name]float64
 		if seen, shown, err = s.audit(c, g.under, briefs); err != nil {
 			return 0, 0, err
@@ -295,4 +347,18 @@ func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown in
 		return 0, 0, errors.New("the two replicas commit to different dockets")
 	}
 	return over, shown, nil
+}
+
+func TestATameTripHasTheFactorsThatFinePartsGive(t *testing.T) {
+	t.Parallel()
+	var errs []float64
+	for seed := range longtest.Choose[uint64](6, 60) {
+		g, c := newLattice(4*seed+2+seed%2), new(contingency.Screener)
+		g.switchSome(int(seed % 20))
+		g.snapshot(t).flowIn(t, c, g.under)
+		errs = append(errs, c.TameErrors()...)
+	}
+	if len(errs) < 30 || !(slices.Max(errs) <= 2e-10) { // a factor of 1e-10 counts as zero
+		t.Errorf("the factors of %d trips are off by up to %g", len(errs), slices.Max(errs))
+	}
 }

@@ -50,7 +50,8 @@ type trip struct {
 	members       []lost
 	opened, leads []lost      // the members are these, in that order
 	gains         [][]float64 // (I - Φ)⁻¹
-	wide          *wideTrip   // nil unless it opens a stiff branch
+	wide          *wideTrip   // nil unless it opens a stiff branch, and is not tame
+	tame          *wideTrip   // nil unless it is
 	regular       bool
 	doubted       bool            // likewise, because too little goes round it
 	onTies        func() float64  // see tieFactor
@@ -152,7 +153,7 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	}
 	solve := t.solve
 	if slices.ContainsFunc(opened, func(k lost) bool { return sparse.Stiff(k.branch.mwPerRad) }) {
-		solve = t.solveWide
+		solve = func() bool { return t.solveTame() || t.solveWide() }
 	}
 	if !solve() {
 		return t

@@ -20,6 +20,9 @@ type Part struct {
 	Members []Member // its lines in service, its leads, and then the closed ties that it owns
 	Pieces  []Piece
 	Pickups []Pickup // by member, if the contingency has generators
+
+	// Known is 0, or else the place, from 1, of an entry in its reader's Memory.Known. The part then leaves out its shape.
+	Known int
 }
 
 // A Member is one of a named contingency's branches, or the lead of one of its units. Of a tie it has only the number and the flow.
@@ -31,6 +34,8 @@ type Member struct {
 	FineCouplings  []float64 // empty unless the line is very short
 	FineTerms      []Term    // empty unless the line is stiff: see fineTerms
 	FlowMW, BackMW float64   // only in a brief: see Outage
+
+	shapeHash *merkle.Hash // nil, or else that of all but the flows
 }
 
 // A Piece is some of a region's buses that stay joined when all the part's lines are open. One of those ends in it.
@@ -134,6 +139,7 @@ func (in *Inside) cutAt(c *cut, lines []int) {
 			}
 			m.Ends[side] = slices.Index(touched, piece[bus])
 		}
+		m.hashShape()
 		c.members = append(c.members, m)
 	}
 	c.pieces, c.pieceOf = make([]Piece, len(touched)), make([]uint8, len(piece))
@@ -154,13 +160,19 @@ func (in *Inside) member(l int, lines []int) Member {
 	}
 	m := Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}}
 	m.Couplings = in.paths.Carried(l, lines, in.stiff || !within(fineMWPerRad, line.MWPerRad))
+	if within(fineMWPerRad, line.MWPerRad) {
+		return m
+	}
+	alone := in.sentAlone(l)
 	if in.hasFineTerms(l) {
-		m.FineTerms = in.fineTerms(l)
-		for i, share := range in.wideShares(l, lines) { // so that no fine part is too large to state
+		m.FineTerms = in.fineTerms(l, alone)
+	}
+	for i, share := range in.wideShares(l, alone, lines) {
+		if in.hasFineTerms(l) { // so that no fine part is too large to state
 			m.Couplings[i] = share.Coarse + 0
 		}
+		m.FineCouplings = append(m.FineCouplings, finePart(share, m.Couplings[i]))
 	}
-	m.FineCouplings = in.fineCouplings(l, lines, m.Couplings)
 	return m
 }
 
@@ -258,12 +270,56 @@ func (p *Patch) partFrom(c *cut, busy []int) Part {
 	return part
 }
 
-// digest covers the part with its flows.
-func (part *Part) digest() merkle.Hash {
+// labelledHash is that of what some function codes, under a label.
+func labelledHash(label string, code func(c *wire.Coder)) merkle.Hash {
 	kept := encodings.Get().(*[]byte)
 	defer encodings.Put(kept)
-	*kept = wire.Append((*kept)[:0], part)
+	*kept = wire.Append(append((*kept)[:0], label...), coding(code))
 	return merkle.Leaf(*kept)
+}
+
+type coding func(c *wire.Coder)
+
+// Code implements wire.Value.
+func (code coding) Code(c *wire.Coder) { code(c) }
+
+func (m *Member) shape() merkle.Hash {
+	if m.shapeHash != nil {
+		return *m.shapeHash
+	}
+	return labelledHash("tieline/v1/named-member", m.codeShape)
+}
+
+func (m *Member) hashShape() { m.shapeHash = new(m.shape()) }
+
+// shape is the hash of all in a part that changes only with its region's network.
+func (part *Part) shape() merkle.Hash {
+	return labelledHash("tieline/v1/named-shape", func(c *wire.Coder) {
+		wire.Uint(c, &part.Index)
+		wire.Each(c, &part.Members, grid.MaxMembers, func(c *wire.Coder, m *Member) {
+			shape := m.shape()
+			c.Fixed(shape[:])
+		})
+		wire.Each(c, &part.Pieces, 2*grid.MaxMembers, func(c *wire.Coder, p *Piece) { p.codeBuses(c) })
+	})
+}
+
+// Digest is what a dispatch commits to.
+func (part *Part) Digest() merkle.Hash { return part.digest(part.shape()) }
+
+// digest covers the whole part, given its shape.
+func (part *Part) digest(shape merkle.Hash) merkle.Hash {
+	return labelledHash("tieline/v1/named-part", func(c *wire.Coder) {
+		c.Fixed(shape[:])
+		for i := range part.Members {
+			c.Float(&part.Members[i].FlowMW)
+			c.Float(&part.Members[i].BackMW)
+		}
+		for i := range part.Pieces {
+			c.Bool(&part.Pieces[i].Busy)
+		}
+		part.codePickups(c)
+	})
 }
 
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
@@ -330,31 +386,38 @@ func (h *Hidden) code(c *wire.Coder) {
 // Code implements wire.Value.
 func (part *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &part.Index)
-	hasFineTerms := func(m Member) bool { return len(m.FineTerms) > 0 }
-	withFineTerms := slices.ContainsFunc(part.Members, hasFineTerms)
-	c.Bool(&withFineTerms)
+	wire.Uint(c, &part.Known)
 	wire.Each(c, &part.Members, grid.MaxMembers, func(c *wire.Coder, m *Member) {
-		m.Line.Code(c)
-		wire.Uint(c, &m.Ends[0])
-		wire.Uint(c, &m.Ends[1])
-		wire.Each(c, &m.Couplings, grid.MaxMembers, (*wire.Coder).Float)
-		wire.Each(c, &m.FineCouplings, grid.MaxMembers, (*wire.Coder).Float)
-		if withFineTerms {
-			wire.Each(c, &m.FineTerms, maxTerms, func(c *wire.Coder, t *Term) {
-				wire.Uint(c, &t.Bus)
-				c.Float(&t.MWPerRad)
-			})
+		if part.Known == 0 {
+			m.codeShape(c)
 		}
 		c.Float(&m.FlowMW)
 		c.Float(&m.BackMW)
 	})
-	if withFineTerms && !slices.ContainsFunc(part.Members, hasFineTerms) {
-		c.Fail("empty fine terms are not left out")
-	}
 	wire.Each(c, &part.Pieces, 2*grid.MaxMembers, func(c *wire.Coder, p *Piece) {
-		wire.Each(c, &p.Buses, MaxLines, wire.Uint[int])
+		if part.Known == 0 {
+			p.codeBuses(c)
+		}
 		c.Bool(&p.Busy)
 	})
+	part.codePickups(c)
+}
+
+func (m *Member) codeShape(c *wire.Coder) {
+	m.Line.Code(c)
+	wire.Uint(c, &m.Ends[0])
+	wire.Uint(c, &m.Ends[1])
+	wire.Each(c, &m.Couplings, grid.MaxMembers, (*wire.Coder).Float)
+	wire.Each(c, &m.FineCouplings, grid.MaxMembers, (*wire.Coder).Float)
+	wire.Each(c, &m.FineTerms, maxTerms, func(c *wire.Coder, t *Term) {
+		wire.Uint(c, &t.Bus)
+		c.Float(&t.MWPerRad)
+	})
+}
+
+func (p *Piece) codeBuses(c *wire.Coder) { wire.Each(c, &p.Buses, MaxLines, wire.Uint[int]) }
+
+func (part *Part) codePickups(c *wire.Coder) {
 	wire.Each(c, &part.Pickups, grid.MaxMembers, func(c *wire.Coder, p *Pickup) {
 		wire.Uint(c, &p.Island)
 		c.Float(&p.MW)

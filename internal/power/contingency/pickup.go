@@ -361,6 +361,7 @@ func (s *search) byColumns(e *event, afterMW []float64) {
 	if len(e.units) > 0 {
 		fleetMW = s.fleetMW(e.fleet)
 	}
+	const smallFactor = 1e-3 // more than the columns can be off by
 	island, share, doubtMW := -1, 0.0, smallFactor*e.sizeMW+signedMW
 	for at, mw := range afterMW {
 		if math.IsInf(s.floorsMW[at], 1) {

@@ -41,8 +41,8 @@ func (r *islandRoll) sort() {
 	slices.SortFunc(r.rises, func(a, b rise) int { return cmp.Or(cmp.Compare(a.share, b.share), a.number-b.number) })
 }
 
-// unitsAfar searches every target. shares is scratch space.
-func (s *search) unitsAfar(r *roll, shares []float64) {
+// unitsAfar searches every target.
+func (s *search) unitsAfar(r *roll) {
 	for at := range s.targets {
 		if !math.IsInf(s.floorsMW[at], 1) && !s.hasTerms(at) {
 			s.byPickup(at, r)
@@ -50,14 +50,18 @@ func (s *search) unitsAfar(r *roll, shares []float64) {
 	}
 	for k := producers; k < kinds; k++ {
 		sieve := s.unitSieve(r.topsMW[k])
-		for at := 0; sieve != nil && at < len(s.targets); at++ {
-			if math.IsInf(s.floorsMW[at], 1) || !s.hasTerms(at) {
-				continue
+		if sieve == nil {
+			continue
+		}
+		s.fleetMW(r.fleet) // which the scouts then only read
+		s.eachTarget(func(s *scout, at int) {
+			if !s.hasTerms(at) {
+				return
 			}
 			for l := range sieve.levers(s.targets[at].index, s.fleetShare(at, r.fleet), s.roomMW(at)) {
-				s.byLever(at, l, r.byRegion[k][l.regionIndex], shares)
+				s.byLever(at, l, r.byRegion[k][l.regionIndex])
 			}
-		}
+		})
 	}
 }
 
@@ -99,8 +103,11 @@ func (f *fault) losesIn(island int) bool {
 }
 
 // byLever is fromAfar for some events of one kind that lose units.
-func (s *search) byLever(at int, l lever, events []*event, shares []float64) {
-	flowMW, stale := s.flowsMW[at], -1.0
+func (s *scout) byLever(at int, l lever, events []*event) {
+	flowMW, stale, shares := s.flowsMW[at], -1.0, s.shares
+	if !s.isTie(at) && l.regionIndex == s.regionIndex {
+		return
+	}
 	up, down := l.swings(events[0].kind, replicatedLevelDoubt)
 	for _, e := range events {
 		if max(up*e.strengthMW+flowMW, down*e.strengthMW-flowMW) <= s.floorsMW[at] {
@@ -123,8 +130,6 @@ func (s *search) byLever(at int, l lever, events []*event, shares []float64) {
 			}
 		}
 		doubt, _ := lever{reach: stale, level: l.level, share: l.level}.swings(anyUnits, replicatedLevelDoubt)
-		if !(math.Abs(flowMW+float64(len(e.parts))*movedMW)+doubt*e.strengthMW+signedMW <= s.floorsMW[at]) {
-			s.visit(at, e)
-		}
+		s.note(at, e, math.Abs(flowMW+float64(len(e.parts))*movedMW)+doubt*e.strengthMW+signedMW)
 	}
 }

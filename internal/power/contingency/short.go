@@ -67,24 +67,34 @@ func linesAtInnerBuses(paths *sparse.Paths) [][]int {
 
 // wideShares returns what some lines carry of 1 MW sent along one while the region's ties are open, less what their terms and the
 // links make of that. So it is a coupling that also makes up for the rounding of those. It is nil if the region cannot be solved alone.
-func (in *Inside) wideShares(k int, lines []int) (shares []sparse.Wide) {
-	shareOf := in.wideTransfer(k)
+func (in *Inside) wideShares(k int, alone sparse.Vector, lines []int) (shares []sparse.Wide) {
+	shareOf := in.wideTransfer(k, alone)
 	for i := 0; shareOf != nil && i < len(lines); i++ {
 		shares = append(shares, shareOf(lines[i], in.interior.Terms(lines[i])))
 	}
 	return shares
 }
 
+// sentAlone returns the angles when a line's weight is sent along it while the region's ties are open, if those can be told.
+func (in *Inside) sentAlone(k int) (angles sparse.Vector) {
+	if in.alone() == nil {
+		return angles
+	}
+	return in.alone().along(k)
+}
+
 // wideTransfer returns a function that gives one of those shares, for a line and its terms. It is nil when they are.
-func (in *Inside) wideTransfer(k int) func(l int, terms []Term) sparse.Wide {
+func (in *Inside) wideTransfer(k int, angles sparse.Vector) func(l int, terms []Term) sparse.Wide {
 	own, linked := in.alone(), in.linked()
 	if own == nil || linked == nil {
 		return nil
 	}
 	lost := own.edges[k]
-	angles, boundary := own.along(k), linked.angles(in.interior.Terms(k))
+	var boundary sparse.Vector
 	if in.hasFineTerms(k) {
 		boundary = in.atBoundary(angles)
+	} else {
+		boundary = linked.angles(in.interior.Terms(k))
 	}
 	return func(l int, terms []Term) sparse.Wide {
 		e := own.edges[l]
@@ -99,23 +109,12 @@ func (in *Inside) fineSelf(k int, entry Line) float64 {
 	if !slices.ContainsFunc(entry.Terms, large) || !in.loses(k) || in.losesBreaker(k) {
 		return 0
 	}
-	shares := in.wideShares(k, []int{k})
+	shares := in.wideShares(k, in.sentAlone(k), []int{k})
 	if shares == nil {
 		return 0
 	}
 	rest := sparse.Wide{Coarse: 1}.Minus(shares[0]).Times(in.lines[k].MWPerRad).Over(entry.MWPerRad)
 	return 0 - finePart(rest, 1-entry.Self)
-}
-
-// fineCouplings completes those of a member of a named contingency.
-func (in *Inside) fineCouplings(k int, lines []int, couplings []float64) (fine []float64) {
-	if within(fineMWPerRad, in.lines[k].MWPerRad) {
-		return nil
-	}
-	for i, share := range in.wideShares(k, lines) {
-		fine = append(fine, finePart(share, couplings[i]))
-	}
-	return fine
 }
 
 // finePart is what a stated share leaves out. It is 0 if that is more than rounding, as when the region alone nearly resonates.

@@ -20,32 +20,47 @@ type wideTrip struct {
 func (t *trip) solveWide() bool {
 	n := len(t.opened)
 	for _, k := range t.opened {
-		if sparse.Stiff(k.branch.mwPerRad) && !k.branch.tie && len(k.FineCouplings) == 0 { // its region cannot be solved alone
+		if k.lacksDigits() {
 			return false
 		}
 		t.angles = append(t.angles, t.skeleton.wideAngles(k))
 	}
+	t.wide = t.invert(t.amongOpened)
+	for i := 0; t.wide != nil && i < n; i++ {
+		t.gains = append(t.gains, make([]float64, n))
+		t.gains[i][i] = 1
+	}
+	return t.wide != nil
+}
+
+// lacksDigits reports whether a member is a stiff line of a region that cannot be solved alone.
+func (k lost) lacksDigits() bool {
+	return sparse.Stiff(k.branch.mwPerRad) && !k.branch.tie && len(k.FineCouplings) == 0
+}
+
+// invert takes the rows of Φ. It returns nil if the trip leaves no power flow.
+func (t *trip) invert(among func(i int) []sparse.Wide) *wideTrip {
+	n := len(t.opened)
 	rows := make([][]sparse.Wide, n) // I - Φ, and then I
 	for i := range rows {
 		rows[i] = make([]sparse.Wide, 2*n)
 		rows[i][i].Coarse, rows[i][n+i].Coarse = 1, 1
-		for j, share := range t.amongOpened(i) {
+		for j, share := range among(i) {
 			rows[i][j] = rows[i][j].Minus(share)
 		}
 	}
 	for i, row := range rows {
 		hasDigits := sparse.Stiff(t.opened[i].branch.mwPerRad) || math.Abs(row[i].Coarse) > leastRoundShare
 		if !hasDigits || !t.goesRound(i, row[i].Coarse) {
-			return false
+			return nil
 		}
 		pivot(rows, i)
 	}
-	t.wide = new(wideTrip)
-	for i, row := range rows {
-		t.wide.gains, t.gains = append(t.wide.gains, row[n:]), append(t.gains, make([]float64, n))
-		t.gains[i][i] = 1
+	w := new(wideTrip)
+	for _, row := range rows {
+		w.gains = append(w.gains, row[n:])
 	}
-	return true
+	return w
 }
 
 // wideAngles are those when a member's weight is sent along it.
@@ -68,9 +83,9 @@ func (in *Inside) hasFineTerms(k int) bool {
 
 // fineTerms are what a stiff line's terms lack, for the links to give the very angles that the region's own lines do. When all
 // the breakers at a bus open, their terms cancel, and the gains would turn what rounding had left into flows of any size.
-func (in *Inside) fineTerms(k int) (fine []Term) {
+func (in *Inside) fineTerms(k int, alone sparse.Vector) (fine []Term) {
 	terms := in.interior.Terms(k)
-	left := in.linked().leftOver(in.atBoundary(in.alone().along(k)), terms)
+	left := in.linked().leftOver(in.atBoundary(alone), terms)
 	for bus, mw := range left.Coarse {
 		if mw != 0 {
 			fine = append(fine, Term{bus, -mw})
@@ -121,8 +136,12 @@ func (t *trip) widelyCarriedBy(l *branch) []sparse.Wide {
 
 // amongOpened returns a row of Φ with fine parts, for a trip that has angles.
 func (t *trip) amongOpened(i int) []sparse.Wide {
+	return t.withCouplings(i, t.widelyCarriedBy(&t.opened[i].branch))
+}
+
+// withCouplings completes a row of Φ, given what comes by way of the skeleton.
+func (t *trip) withCouplings(i int, shares []sparse.Wide) []sparse.Wide {
 	l := &t.opened[i]
-	shares := t.widelyCarriedBy(&l.branch)
 	for j := range shares {
 		if k := &t.opened[j]; k.part == l.part {
 			shares[j] = shares[j].Plus(sparse.Wide{Coarse: entryOr(k.Couplings, l.at, 0), Fine: entryOr(k.FineCouplings, l.at, 0)})
@@ -178,7 +197,7 @@ func (x *exposure) wideCouplings(branch int) func(l int) sparse.Wide {
 		return nil
 	}
 	k, _ := x.inside.line(branch)
-	shareOf := x.inside.wideTransfer(k)
+	shareOf := x.inside.wideTransfer(k, x.inside.sentAlone(k))
 	return func(l int) sparse.Wide {
 		switch index := x.targets[l].index; {
 		case shareOf == nil: // so the branch is not stiff

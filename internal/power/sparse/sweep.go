@@ -60,13 +60,33 @@ func (t Tour) Packed() *Tour {
 // Sweep sends a unit between the ends of each of some edges, one to a lane, while the kept nodes are held at some potentials. It shows
 // each of the tour's edges, by its place among those, the potentials at its ends. Those have the same bits whatever else is in the tour.
 func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
-	p, w := t.paths, t.paths.begin(along)
-	defer p.end(w)
 	pushes := make([]Push, 0, len(dense.Lanes{}))
 	for lane, edge := range along {
 		pushes = append(pushes, Push{lane, edge, 1})
 	}
+	t.sweep(along, pushes, nil, held, show)
+}
+
+// SweepPushes is Sweep with any number of pushes in each lane. One along a stiff edge may be vast, since little of it goes round.
+func (t *Tour) SweepPushes(pushes []Push, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
+	var along []int
+	var plain, stiff []Push
+	for _, push := range pushes {
+		along = append(along, push.Edge)
+		if Stiff(t.paths.edges[push.Edge].Weight) {
+			stiff = append(stiff, push)
+		} else {
+			plain = append(plain, push)
+		}
+	}
+	t.sweep(along, plain, stiff, held, show)
+}
+
+func (t *Tour) sweep(along []int, pushes, stiff []Push, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
+	p, w := t.paths, t.paths.begin(along)
+	defer p.end(w)
 	p.reduceLanes(w, pushes)
+	p.reduceWidely(w, stiff)
 	w.potentials = slices.Grow(w.potentials[:0], len(held)+p.height)[:len(held)+p.height]
 	copy(w.potentials, held)
 	t.extend(w, w.potentials, show)
@@ -88,6 +108,25 @@ func (t *Tour) reach(w *walk, x []dense.Lanes, v visit) {
 	dense.Mix(&x[v.slot], x, t.slots[v.from:v.to], t.shares[v.from:v.to])
 	if at := w.place[v.removal]; at > 0 {
 		dense.AddScaled(x[v.slot][:], t.paths.factor.removals[v.removal].inverse, w.arrived[at-1][:])
+	}
+}
+
+// reduceWidely adds to what arrives, for some pushes whose two ends all but cancel. It takes fine parts.
+func (p *Paths) reduceWidely(w *walk, pushes []Push) {
+	if len(pushes) == 0 {
+		return
+	}
+	part, x := p.restrict(w), w.zeros(p.Nodes())
+	for _, push := range pushes {
+		x.Move(p.edges[push.Edge].From, p.edges[push.Edge].To, push.Amount, -1)
+		x.Reduce(part)
+		for i, r := range part.removals {
+			w.arrived[i][push.Solve] += x.Coarse[r.node]
+			x.Set(int(r.node), Wide{})
+		}
+		for _, node := range part.Kept {
+			x.Set(node, Wide{})
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Start]():       {"List": {namedLists}, "Entries": {named}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Entry]():       {"Number": {named}, "Grade": {atMost(math.MaxUint8)}, "Parts": {lostTogether}},
 	reflect.TypeFor[contingency.Shared]():      {"Number": {named}, "Others": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[contingency.Part]():        {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
+	reflect.TypeFor[contingency.Part]():        {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}, "Known": {atMost(contingency.MaxKnownRegions)}},
 	reflect.TypeFor[contingency.Member]():      {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}, "FineCouplings": {lostTogether}, "FineTerms": {terms}},
 	reflect.TypeFor[contingency.Piece]():       {"Buses": {buses, buses}},
 }

@@ -136,7 +136,7 @@ func renumberLine(b *model.Boundary, from, to int) {
 
 func digestsOfParts(parts []contingency.Part) (digests []merkle.Hash) {
 	for i := range parts {
-		digests = append(digests, merkle.Leaf(wire.Encode(&parts[i])))
+		digests = append(digests, parts[i].Digest())
 	}
 	return digests
 }

@@ -1,0 +1,113 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// Nearly every trip that opens a breaker is tame. Its gains are about 1e15, but all that leaves the breaker's substation
+// for each MW sent along it is about 1e-15, and is known to 16 digits of its own. So only the couplings among the
+// members need fine parts, and the breakers beside them. The rest goes as for any other trip, and the usual bounds rule it out.
+//
+// A trip that is not tame is wide: see wide_trip.go.
+
+// solveTame is solve for a trip that opens a stiff branch. It changes nothing unless it finds the trip tame.
+func (t *trip) solveTame() bool {
+	atBoundary := func(k lost) bool { return k.branch.stiffTerms }
+	if len(t.leads) > 0 || slices.ContainsFunc(t.opened, atBoundary) || slices.ContainsFunc(t.opened, lost.lacksDigits) {
+		return false
+	}
+	trails, giveBack := t.borrowTrails()
+	defer giveBack()
+	trial := *t
+	w := trial.invert(func(i int) []sparse.Wide {
+		return t.withCouplings(i, widened(t.carriedAlong(trails, &t.opened[i].branch)))
+	})
+	if w == nil || trial.doubted {
+		return false
+	}
+	gains := make([][]float64, len(t.opened))
+	for j, row := range w.gains {
+		for _, gain := range row {
+			gains[j] = append(gains[j], gain.Coarse)
+		}
+	}
+	if !t.keepsDigits(gains, trails) {
+		return false
+	}
+	t.tame, t.gains = w, gains
+	return true
+}
+
+// keepsDigits reports whether some gains magnify the rounding of plain solves no more than those of a trip that needs no sharpening.
+func (t *trip) keepsDigits(gains [][]float64, trails *tripTrails) bool {
+	// The product of two trails rounds by a share of their lengths, and the gains magnify that.
+	longest, sent := 0.0, 0.0
+	for j := range t.opened {
+		k, gain := &t.opened[j].branch, dense.Largest(gains[j])
+		if !within(mostPlainRadians, gain/k.mwPerRad) || !sparse.Stiff(k.mwPerRad) && !within(1/sharpShare, gain) {
+			return false
+		}
+		length := math.Sqrt(dense.Dot(trails.opened[j], trails.opened[j]))
+		longest, sent = max(longest, length), sent+float64(length*math.Abs(gain/k.mwPerRad))
+	}
+	return within(1/sharpShare, longest*sent)
+}
+
+func widened(shares []float64) (wide []sparse.Wide) {
+	for _, share := range shares {
+		wide = append(wide, sparse.Wide{Coarse: share})
+	}
+	return wide
+}
+
+// blur is by how much a trip's factors magnify rounding. Fine parts have taken care of a breaker's gains.
+func (t *trip) blur() float64 {
+	if t.tame != nil {
+		return 1
+	}
+	return dense.Largest(t.gains...)
+}
+
+// besideOpened reports whether a target is a breaker in the same knot as one that a trip opens. Those
+// carry shares of 1, whose products with the gains cancel.
+func (x *exposure) besideOpened(at int, t *trip) bool {
+	if x.isTie(at) || !sparse.Stiff(x.inside.lines[at].MWPerRad) {
+		return false
+	}
+	knotOf, edges := x.inside.knots().of, x.inside.paths.Edges()
+	for i := range t.opened {
+		k, own := x.inside.line(t.opened[i].Branch)
+		if own && sparse.Stiff(edges[k].Weight) && knotOf[edges[k].From] == knotOf[edges[at].From] {
+			return true
+		}
+	}
+	return false
+}
+
+// findFactorsInKnots does so for all such breakers at once, since it takes a solve of the whole region for each member.
+func (x *exposure) findFactorsInKnots(e *effect) {
+	couplings := make([]func(int) sparse.Wide, len(e.opened))
+	for j := range e.opened {
+		couplings[j] = x.wideCouplings(e.opened[j].Branch)
+	}
+	for at := range x.inside.lines {
+		if !x.besideOpened(at, e.trip) {
+			continue
+		}
+		shares := make([]sparse.Wide, len(e.opened))
+		moves, coupled := x.movable(at)
+		if moves {
+			shares = widened(e.carriedBy(&x.branches[x.targets[at].index]))
+		}
+		for j, coupling := range couplings {
+			if coupled && coupling != nil {
+				shares[j] = shares[j].Plus(coupling(at))
+			}
+		}
+		e.factors[at] = e.tame.factorsFrom(shares)
+	}
+}
