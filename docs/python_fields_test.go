@@ -99,7 +99,7 @@ func withCutsAndRulings() []*pooltest.Pool {
 	later.OutsideLinks = []grid.OutsideLink{{Link: link.Between(11, 3), ScheduledMW: 8, Ends: [2]grid.OutsideEnd{
 		{Network: 11}, {Shares: []grid.Gateway{{Bus: link.To, Share: 1}}},
 	}}}
-	later.Register.Edition, later.Buses[0].ShuntMW = "later", -8
+	later.Register.Edition, later.Register.NotBefore, later.Buses[0].ShuntMW = "later", 1, -8
 	cut.EnrolStandIn(3)
 	cut.SaveAltered(cutRegion3(cut), 3)
 	return []*pooltest.Pool{ruled, gateways, cut}

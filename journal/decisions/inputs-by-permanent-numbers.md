@@ -32,6 +32,21 @@ Three things that the old store did are still needed. Each is now recorded where
 Under a file that is still to come, every held offer is old. So a run that lacks the note makes the same bid.
 The cap is put on the merged schedule, and not on the bid. Otherwise the bounds would see a jump from the capped figure to the offered one, and turn away every later request for other units.
 
+## A file that does not come when it was meant to
+
+`inputs_from` is written offline, so it was a guess at when the file would hold. Three wrong figures came of that, [as a user met them](../reviews/use-permanent-numbers.md). Each is now recorded by whoever knows it.
+
+| the file comes | what went wrong | who records what |
+| --- | --- | --- |
+| sooner | A unit that was put off ran, since its status did not count yet. | The enrolment has `not_before`, so the clerk and everyone who consents decline that amendment. |
+| later, after an undoing | New equipment was taken to be back, and lost the inputs that waited for it. `pool.json` does not show whether a roster ever served. | The undoing marks it `called_off`. |
+| later, since its amendment is late | A gateway's load under the old model of the outside was bid under the new. | The store notes its last bid under the old model, as it does a lowered rating. |
+
+We first meant to take the date from the roster, and delete `inputs_from`. But an amendment with no first interval has no date but in the ledger, which neither `recut` nor an auditor of a held region has.
+To check the date only at the enrolling operator's own consent was simpler, and no check: two thirds of the others suffice.
+
+By reading, an undoing also reset a gateway's inputs, though its model never changed. That is mended too.
+
 ## Edits
 
 The agent refuses an edit that changes names, ends or the register, and any edit while a waiting file has not been compared with it.
@@ -86,7 +101,8 @@ The older random test keeps the faults of the vault, with a model that is now th
 
 ## Limits
 
-- `inputs_from` is the interval that a file was meant for. If its amendment is postponed, an input that is given in between counts afterwards. For a gateway that is a load under the old model, until the feed's next: [an open bug](../bugs/inputs/postponed-model-and-a-gateways-load.md).
+- A gateway's load is for whichever model is in force in its interval. If an amendment is made after its first interval, a load that was given ahead for the new model is bid under the old one until then.
+- A model that is undone only after its first interval has opened still counts as called off. If its new equipment ever comes back, the inputs of those few intervals count again.
 - A reserve product that is dropped and added again gets its old figures back. They used to lapse.
 - The conversion knows of a product that format 3 moved only from a vault of that time. A vault that is begun anew after the upgrade reads the files and `region.json` under today's numbers.
 - Format 1 did not note its equipment. If such a region is upgraded between a takeover's amendment and its first bid, nothing makes it wait for those inputs.

@@ -71,7 +71,9 @@ else:
 print(mw(ahead()), "MW with the line out, and", mw(put(outages=[{"branch": "11-12-1", "status": True}])), "with it in, for 110 and 115")
 ```
 
-## Open
+## Mended later
+
+The matcher now asks about a bus whose bars are parted otherwise. The other two were [of one kind](../decisions/inputs-by-permanent-numbers.md#a-file-that-does-not-come-when-it-was-meant-to).
 
 ### Bars that swap when lines are switched
 

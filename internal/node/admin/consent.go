@@ -104,6 +104,9 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 			"undo it in this amendment and schedule it again, or give a later --first-interval. To go on, add --early",
 			waiting.Version, waiting.FirstInterval)
 	}
+	if err := checkNotTooSoon(p, a, next, now); err != nil {
+		return err
+	}
 	shrinks := len(next.Agents) < len(p.Newest().Agents)
 	return checkSize(next, c.AllowSmall || !shrinks)
 }

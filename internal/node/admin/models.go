@@ -59,6 +59,7 @@ func (m *models) fileUnder(r *pool.Roster) *grid.Region {
 func (m *models) options(from uint64) register.Options {
 	o := poolOptions(m.pool, m.rosterInForce(), m.filed.ID)
 	o.Earlier, o.From = slices.DeleteFunc(slices.Clone(m.all), m.isUnenrolledEdit), cmp.Or(from, m.held.next)
+	o.Next = m.held.next
 	until := m.pool.At(o.From - 1).Current()
 	served := numbersOf(m.pool, until.Version, func(region int) bool { return region == m.filed.ID })
 	o.Serving = m.fileUnder(until)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
@@ -64,9 +63,6 @@ func (m *modeller) amend(file *grid.Region, first uint64, checks Checks) error {
 }
 
 func TestANewUnitsInputsWaitForAModelThatIsUndoneAndScheduledAgain(t *testing.T) {
-	if openbug.Expect(t, "the new unit's offer for interval 20 does not count once its model is postponed to 30") {
-		return
-	}
 	m := newModeller(t)
 	founded := m.Regions[0]
 	more := founded.Clone()
@@ -92,9 +88,6 @@ func TestANewUnitsInputsWaitForAModelThatIsUndoneAndScheduledAgain(t *testing.T)
 
 // Either the inputs count from when the model is in force, or it does not come into force so soon.
 func TestAModelIsNotInForceBeforeItsInputsCount(t *testing.T) {
-	if openbug.Expect(t, `unit \d+ is back from interval 16, and its status for that interval does not count`) {
-		return
-	}
 	m := newModeller(t)
 	whole := m.Regions[0]
 	unit, fewer := whole.Gens[1].ID, whole.Clone()
@@ -110,5 +103,30 @@ func TestAModelIsNotInForceBeforeItsInputsCount(t *testing.T) {
 		pooltest.WantError(t, err, "500")
 	} else if !back.Counts(grid.GenKind, unit, 16) {
 		t.Errorf("unit %d is back from interval 16, and its status for that interval does not count", unit)
+	}
+}
+
+// Otherwise the advice to cut the model again would lead nowhere.
+func TestAModelCanBeCutAgainForAnEarlierInterval(t *testing.T) {
+	for _, undone := range []bool{false, true} {
+		m := newModeller(t)
+		whole := m.Regions[0]
+		unit, fewer := whole.Gens[1].ID, whole.Clone()
+		fewer.Gens = fewer.Gens[:1]
+		fewer = m.recut(fewer, 0)
+		must(0, m.amend(fewer, 0, Checks{}))
+
+		m.open = 15
+		back := m.recut(whole, 500)
+		must(0, m.amend(back, 500, Checks{}))
+		pooltest.WantError(t, m.amend(back, 0, Checks{Early: true}), "500")
+		if undone {
+			must(0, m.amend(m.recut(fewer, 0), 0, Checks{Early: true}))
+		}
+		sooner := m.recut(whole, 30)
+		must(0, m.amend(sooner, 30, Checks{Early: true}))
+		if sooner.Counts(grid.GenKind, unit, 29) || !sooner.Counts(grid.GenKind, unit, 30) {
+			t.Errorf("undone %v: the unit's inputs count from %d, want 30", undone, sooner.Register.Entry(grid.GenKind, unit).InputsFrom)
+		}
 	}
 }

@@ -25,6 +25,22 @@ func hastened(p *pool.Pool, a *pool.Amendment, now time.Time) *pool.Roster {
 	return nil
 }
 
+// checkNotTooSoon declines to bring a model into force while some of its inputs do not count yet.
+func checkNotTooSoon(p *pool.Pool, a *pool.Amendment, next *pool.Roster, now time.Time) error {
+	members := next.Agents
+	if next.Settings.OnDemand() { // with no clock, an earlier enrolment's interval may have passed
+		members = slices.DeleteFunc(slices.Clone(a.Enrol), func(m *pool.Member) bool { return m.SameEquipment(p.Newest().Member(m.Party)) })
+	}
+	for _, m := range members {
+		if m.NotBefore > max(a.FirstInterval, nextInterval(p, now)) {
+			return fmt.Errorf("%s has cut its model for %s, and some of its inputs would not count until then: give that "+
+				"as --first-interval, or have it run 'tieline pool recut' on its case for the earlier one",
+				m.Party, describeInterval(p, m.NotBefore))
+		}
+	}
+	return nil
+}
+
 // timingChanges says when an amendment takes effect, and what it does to the pool's past.
 func timingChanges(p *pool.Pool, a *pool.Amendment, now time.Time) (changes []string) {
 	if a.FirstInterval != 0 {

@@ -13,7 +13,6 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // An amended agent is in a pool that a test amends. Another region of that has had bus 50 and generator 5.
@@ -310,14 +309,16 @@ func underModel(model string, loadMW float64, from uint64) *grid.Region {
 }
 
 func TestAGatewaysLoadKeepsToItsModelThoughThatIsPostponed(t *testing.T) {
-	if openbug.Expect(t, `has the loads \[10 75\], want \[10 50\]`) {
-		return
-	}
 	a := newAmended(t, underModel("old", 80, 0))
 	a.enrol(5, underModel("new", 50, 3))
 	a.Expect(a.Put(4, 0, Load(2, 75)), nil)
 	a.runTo(5)
 	a.ExpectLoads(5, false, 10, 50)
+	a.Restart()
+	a.ExpectLoads(5, false, 10, 50)
+	a.expectWarning("the load of interval 4 for bus 2 is from before a change of owner or meaning")
+	a.Expect(a.Put(6, 0, Load(2, 55)), nil)
+	a.ExpectLoads(6, false, 10, 55)
 }
 
 func TestAGatewaysLoadDoesNotOutliveItsModel(t *testing.T) {

@@ -36,6 +36,9 @@ type Register struct {
 	Serial int `json:"serial,omitempty"`
 	// Pool is the name of the pool whose intervals InputsFrom counts.
 	Pool string `json:"pool,omitempty"`
+	// NotBefore is set if some of the file's InputsFrom were still to come when it was made. It is the latest of those.
+	// The enrolment has it too, so that no amendment brings the file into force sooner.
+	NotBefore uint64 `json:"not_before,omitempty"`
 	// Follows is the SHA-256, in hex, of the region.json that this file was compared with.
 	// If that has been edited since, nobody has checked that the edit lasts.
 	Follows string `json:"follows,omitempty"`
@@ -92,6 +95,8 @@ type Retired struct {
 	Figures string `json:"figures,omitempty"`
 	// Key is its name under the register's numbers of buses, which a case's may since have parted from.
 	Key string `json:"key,omitempty"`
+	// CalledOff says that it was only in a file that was undone while it waited. So its inputs are still waiting for it.
+	CalledOff bool `json:"called_off,omitempty"`
 }
 
 func (e Entry) number() int { return e.ID }
@@ -111,7 +116,7 @@ func (g *Register) MoveTo(pool string) {
 	if g.Pool == "" || g.Pool == pool {
 		return
 	}
-	g.Pool = pool
+	g.Pool, g.NotBefore = pool, 0
 	for _, k := range Kinds {
 		entries := *g.Of(k)
 		for i := range entries {
@@ -215,6 +220,20 @@ func (r *Region) Places(k Kind) (all []Place) {
 	}
 	slices.SortFunc(all, func(a, b Place) int { return a.ID - b.ID })
 	return all
+}
+
+// ForOutside lists, ascending, the equipment of one kind that stands for the networks outside the pool in any of some files.
+func ForOutside(k Kind, files ...*Region) (ids []int) {
+	for _, r := range files {
+		gateways := r.Gateways()
+		for _, listed := range r.Places(k) {
+			if k == BusKind && gateways[listed.ID] || k != BusKind && IsEquivalent(listed.ID) {
+				ids = append(ids, listed.ID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // Identity is a digest of what the file's numbers stand for: its equipment, the places and keys of that, and its

@@ -43,6 +43,7 @@ func (m *matching) matchBuses() {
 	m.takeAnswers(b.table)
 	pairAlike(b.known, b.rows, mridOf)
 	m.pairByNumber(b.table)
+	b.askOfBars()
 	for _, row := range only(b.rows, isOpen) {
 		if p := b.byLastCase[row.inCase]; p != nil && p.open() && row.couldBe(p) && row.key != "" && row.key == p.key {
 			pair(p, row)

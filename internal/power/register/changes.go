@@ -59,15 +59,15 @@ func (m *matching) listChanges(t *table) {
 			at = [2]int{at[1], at[0]}
 			m.note(IsTurnedBack, k, row.id, "flows still count %s", describePlace(at))
 		}
-		switch p := row.match; {
+		switch p, from := row.match, r.Register.Entry(k, row.id).InputsFrom; {
 		case m.old.Has(k, row.id):
 			m.listDifferences(k, p, at)
 		case m.neverLeaves(k, row.id):
 			m.note(IsBack, k, row.id, "it is no longer to go, and keeps its inputs")
 		case m.comesFrom(row) != 0:
 			m.note(IsTransferred, k, row.id, "region %d has had it", m.comesFrom(row))
-		case m.IsAway(k, row.id):
-			m.note(IsBack, k, row.id, "without its inputs from before interval %d", m.From)
+		case m.IsAway(k, row.id) && from > 0:
+			m.note(IsBack, k, row.id, "without its inputs from before interval %d", from)
 		default:
 			m.note(IsNew, k, row.id, "%s", describePlace(at))
 		}

@@ -5,7 +5,7 @@
 // A row is a piece of equipment as the new case has it. In reading order:
 //
 //	piece.go       what is compared, and raw_names.go: what a name from a RAW file says
-//	buses.go       which bus each row is, and equipment.go: which unit, branch or link
+//	buses.go       which bus each row is, with bars.go, and equipment.go: which unit, branch or link
 //	foreign.go     rows that another region has enrolled
 //	numbers.go     the numbers of what is new
 //	rewrite.go     the case under the register's numbers and directions, and interfaces.go: its interfaces
@@ -48,6 +48,8 @@ type Options struct {
 	// From is the first interval in which the next file may be in force, in the Pool of that name.
 	Pool string
 	From uint64
+	// Next is the first interval that has yet to open.
+	Next uint64
 	// SameRows is the operator's word that whatever was in the last case has the same number in this one.
 	SameRows bool
 	// Numbered says that the next file is no case, but one of the region's own, edited or not. Its numbers are permanent.
@@ -129,6 +131,7 @@ func (m *matching) write() {
 		m.askOfRetired(&m.tables[k])
 		m.name(&m.tables[k])
 		m.record(&m.tables[k])
+		m.noteNotBefore(k)
 		m.settleKeys(k)
 		m.listChanges(&m.tables[k])
 	}

@@ -356,3 +356,19 @@ func TestAShuffledYearEndsInTheTrueDispatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayKeepsItsInputsWhenANewModelOfTheOutsideIsUndone(t *testing.T) {
+	under := func(model string) *grid.Region {
+		return &grid.Region{ID: 1, Buses: []grid.Bus{{ID: 1, LoadMW: 10}},
+			Outside: []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 1, Share: 1}}, Model: model}}}
+	}
+	serving := under("old")
+	waiting, err := register.Match(serving, under("new"), register.Options{Serving: serving, Next: 11, From: 20})
+	if err != nil || waiting.Region.Counts(grid.BusKind, 1, 19) || waiting.Region.Register.NotBefore != 20 {
+		t.Fatalf("the new model has the register %+v, and the error %v", waiting.Region, err)
+	}
+	undone, err := register.Match(waiting.Region, serving, register.Options{Serving: serving, Next: 12, From: 12, Numbered: true})
+	if err != nil || !undone.Region.Counts(grid.BusKind, 1, 5) || undone.Region.Register.NotBefore != 0 {
+		t.Errorf("the undoing has the register %+v, and the error %v", undone.Region, err)
+	}
+}

@@ -40,6 +40,9 @@ func withoutKey(keys []string, key string) []string {
 func (m *matching) record(t *table) {
 	var entries grid.Entries
 	add := func(e grid.Entry) {
+		if e.Retired == nil && m.Serving != nil && !m.neverLeaves(t.kind, e.ID) {
+			e.InputsFrom = min(e.InputsFrom, m.From) // it may be from a file that was to come later than this one
+		}
 		if e.Retired == nil && e.InputsFrom != m.entryOf(t.kind, e.ID).InputsFrom {
 			m.askOfPlans(t.kind, e.ID)
 		}
@@ -54,14 +57,16 @@ func (m *matching) record(t *table) {
 			continue
 		}
 		e := m.entryFor(t.kind, row)
-		if remodelled[row.id] {
+		if slices.Contains(remodelled, row.id) {
 			e.InputsFrom = m.From
 		}
 		add(e)
 	}
 	for _, listed := range m.Region.Places(t.kind) {
 		if e := m.old.Register.Entry(t.kind, listed.ID); isEquivalent(t.kind, e.ID) {
-			if remodelled[e.ID] {
+			if m.neverLeaves(t.kind, e.ID) {
+				e.InputsFrom = m.Serving.Register.Entry(t.kind, e.ID).InputsFrom
+			} else if slices.Contains(remodelled, e.ID) {
 				e.InputsFrom = m.From
 			}
 			add(e)
@@ -75,6 +80,7 @@ func (m *matching) record(t *table) {
 		e := m.entryOf(t.kind, p.id)
 		if e.Retired == nil {
 			e.Retired = &grid.Retired{Figures: p.figures, Key: p.key}
+			e.Retired.CalledOff = m.Serving != nil && !m.Serving.Has(t.kind, p.id)
 			e.Retired.At = slices.DeleteFunc(slices.Clone(p.at[:]), func(bus int) bool { return bus == 0 })
 		}
 		add(e)
@@ -83,8 +89,18 @@ func (m *matching) record(t *table) {
 	*m.Region.Register.Of(t.kind) = entries
 }
 
+func (m *matching) noteNotBefore(k grid.Kind) {
+	register := &m.Region.Register
+	for _, e := range *register.Of(k) {
+		if e.Retired == nil && e.InputsFrom > m.Next {
+			register.NotBefore = max(register.NotBefore, e.InputsFrom)
+		}
+	}
+}
+
 func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 	e := m.entryOf(k, row.id)
+	onlyPostponed := e.Retired != nil && e.Retired.CalledOff
 	e.Keys, e.Retired = withoutKey(withKey(e.Keys, row.name), m.Region.Names.Of(k).Of(row.id)), nil
 	if row.mrid != "" {
 		e.MRID = row.mrid
@@ -105,7 +121,7 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 	isFirstFile := len(m.old.Buses) == 0
 	isNew := row.match == nil || e.Added || m.IsAway(k, row.id) // and not one whose retirement is only called off
 	e.Added = isLoadOrUnit && isNew && !isFirstFile && !e.Transferred
-	if e.Transferred || m.IsAway(k, row.id) {
+	if (e.Transferred || m.IsAway(k, row.id)) && !onlyPostponed {
 		e.InputsFrom = m.From
 	}
 	return e
@@ -141,20 +157,11 @@ func (m *matching) recordFar(row *piece) {
 	}
 }
 
-// remodelled marks what stands for the networks outside the pool, in either file, if their model has changed.
+// remodelled lists what stands for the networks outside the pool, in either file, if their model changes with the next.
 // A gateway's load adds up with the other members' only under the model that it was given for.
-func (m *matching) remodelled(k grid.Kind) map[int]bool {
-	marked := map[int]bool{}
+func (m *matching) remodelled(k grid.Kind) []int {
 	if m.old.OutsideModel() == m.Region.OutsideModel() {
-		return marked
+		return nil
 	}
-	for _, r := range []*grid.Region{m.old, m.Region} {
-		for _, l := range r.LoopFlow() {
-			marked[l.Bus] = k == grid.BusKind
-		}
-		for _, listed := range r.Places(k) {
-			marked[listed.ID] = marked[listed.ID] || isEquivalent(k, listed.ID)
-		}
-	}
-	return marked
+	return slices.DeleteFunc(grid.ForOutside(k, m.old, m.Region), func(id int) bool { return m.neverLeaves(k, id) })
 }

@@ -6,15 +6,21 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/register"
 )
 
-// twoBars cuts a RAW file whose bus 12 has a bar with 100 MW, and a second with two loads of 5 MW.
-// Of its five lines, those to some buses are on the second bar.
+// twoBars cuts the whole of a twoBarsCase as one region.
 func twoBars(t *testing.T, onSecond ...int) *grid.Region {
+	t.Helper()
+	c, regionOf := twoBarsCase(t, onSecond...)
+	return c.Split(regionOf)[0]
+}
+
+// twoBarsCase reads a RAW file whose bus 12 has a bar with 100 MW, and a second with two loads of 5 MW.
+// Of its five lines, those to some buses are on the second bar.
+func twoBarsCase(t *testing.T, onSecond ...int) (*grid.Case, map[int]int) {
 	t.Helper()
 	var buses, lines, terminals string
 	for _, far := range []int{11, 13, 21, 31, 41} {
@@ -41,30 +47,69 @@ func twoBars(t *testing.T, onSecond ...int) *grid.Region {
 	for _, b := range c.Buses {
 		regionOf[b.ID] = 1
 	}
-	return c.Split(regionOf)[0]
+	return c, regionOf
 }
 
-// A load in force goes by its bus's number, so that must stay with its bar, unless the operator is asked.
+// A load in force goes by its bus's number, so that must stay with its bar.
 func TestABarKeepsItsNumberThoughItsLinesAreSwitchedToTheOther(t *testing.T) {
-	if openbug.Expect(t, "bus 12 was the bar with 100 MW, and is taken for that with 10 MW") {
-		return
-	}
-	old, next := twoBars(t, 13), twoBars(t, 13, 31, 41)
-	o := register.Options{Answers: register.Answers{}}
-	result, err := register.Match(old, next, o)
-	for err == nil && len(result.Questions) > 0 {
-		for _, q := range result.Questions {
-			if q.Subject == "case bus 12" {
-				return
+	founded := twoBars(t, 13)
+	last, second := founded, founded.Buses[len(founded.Buses)-1].ID
+	// The case's bus 12 is the second bar, then that again, and then the first.
+	for week, next := range []struct {
+		onSecond []int
+		answer   string
+	}{{[]int{13, 31, 41}, fmt.Sprint(second)}, {[]int{13, 31, 41}, ""}, {[]int{13}, "12"}} {
+		o, answer := register.Options{Answers: register.Answers{}}, ""
+		result, err := register.Match(last, twoBars(t, next.onSecond...), o)
+		for err == nil && len(result.Questions) > 0 {
+			for _, q := range result.Questions {
+				o.Answers[q.Subject] = q.Choices[0].Answer
 			}
-			o.Answers[q.Subject] = q.Choices[0].Answer
+			answer = o.Answers["case bus 12"]
+			result, err = register.Match(last, twoBars(t, next.onSecond...), o)
 		}
-		result, err = register.Match(old, next, o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if answer != next.answer {
+			t.Errorf("week %d: the first choice for the case's bus 12 is %q, want %q", week+1, answer, next.answer)
+		}
+		last = result.Region
+		for _, was := range founded.Buses {
+			if is := last.Bus(was.ID); is == nil || is.LoadMW != was.LoadMW {
+				t.Fatalf("week %d: bus %d was the bar with %g MW, and is now %+v", week+1, was.ID, was.LoadMW, is)
+			}
+		}
 	}
-	if err != nil {
-		t.Fatal(err)
+}
+
+// The two ends of a tie must agree on its bar, whichever of them enrols first.
+func TestANeighbourIsAskedWhichBarItsTieEndsAt(t *testing.T) {
+	cut := func(onSecond ...int) (*grid.Case, []*grid.Region) {
+		c, regionOf := twoBarsCase(t, onSecond...)
+		regionOf[31] = 2
+		return c, c.Split(regionOf)
 	}
-	if was, is := old.Bus(12).LoadMW, result.Region.Bus(12).LoadMW; is != was {
-		t.Errorf("bus 12 was the bar with %g MW, and is taken for that with %g MW", was, is)
+	_, old := cut(13)
+	c, next := cut(13, 31, 41)
+	match := func(region int, other *grid.Region) *grid.Region {
+		o := register.Options{Answers: register.Answers{}, BusNames: c.Names.Buses, Foreign: register.ForeignIn(other)}
+		for {
+			result, err := register.Match(old[region], next[region], o)
+			if err != nil {
+				t.Fatal(err)
+			} else if result.Region != nil {
+				return result.Region
+			}
+			for _, q := range result.Questions {
+				o.Answers[q.Subject] = q.Choices[0].Answer
+			}
+		}
+	}
+	owner := match(0, old[1])
+	for _, enrolled := range []*grid.Region{old[0], owner} {
+		if theirs, ours := match(1, enrolled).Ties[0], owner.Ties[0]; theirs.From != ours.From || ours.From == 12 {
+			t.Errorf("the tie runs from bus %d for the bars' owner, and from %d for its neighbour", ours.From, theirs.From)
+		}
 	}
 }

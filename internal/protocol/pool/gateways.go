@@ -25,7 +25,7 @@ type Gateways struct {
 // Describe fills in all that an enrolment says of a region, but for its names.
 func (m *Member) Describe(r *grid.Region) {
 	m.Territory, m.OutsideModel, m.Gateways = TerritoryOf(r), r.OutsideModel(), gatewaysOf(r)
-	m.Register, m.OutsideLinks = RegisterOf(r), outsideLinksOf(r)
+	m.Register, m.OutsideLinks, m.NotBefore = RegisterOf(r), outsideLinksOf(r), r.Register.NotBefore
 }
 
 func gatewaysOf(r *grid.Region) (g Gateways) {

@@ -23,6 +23,7 @@ type Member struct {
 	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
 	Register     Hash        `json:"register,omitzero"`       // see RegisterOf
 	OutsideLinks []LinkLoad  `json:"outside_links,omitempty"` // only with a Register
+	NotBefore    uint64      `json:"not_before,omitempty"`    // likewise: see grid.Register
 	Gateways     Gateways    `json:"gateways,omitzero"`
 	Pledge       *Pledge     `json:"pledge,omitempty"`
 	Keys         Keys        `json:"keys"`
@@ -158,6 +159,9 @@ func (m *Member) checkShape() error {
 	if err := cmp.Or(m.checkOwnGateways(), m.checkOutsideLinks()); err != nil {
 		return err
 	}
+	if m.NotBefore != 0 && m.Register.IsZero() { // its signature would not cover that
+		return errors.New("only an enrolment with a register can have not_before")
+	}
 	if m.Party.IsReplica() {
 		if m.Address == "" || !t.Equal(&Territory{}) || m.OutsideModel != "" || !m.Register.IsZero() {
 			return errors.New("a replica needs an address, and has no territory")
@@ -240,6 +244,7 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	if hasRegister {
 		m.Register.Code(c)
 		wire.List(c, &m.OutsideLinks, grid.MaxInterchange)
+		wire.Uint(c, &m.NotBefore)
 		if m.Register.IsZero() {
 			c.Fail("an empty digest of the register is not left out")
 		}

@@ -6,6 +6,6 @@
 
 **Cause.** `inputs_from` is the interval that the file was meant for, and nothing says which model a load in the meantime is for. Only a gateway, or a piece whose inputs are reset on request, is in both files.
 
-**Not fixed.** `propose` could decline a file whose `inputs_from` is earlier than its amendment, which would end the first half. The second needs the load to name its model.
+**Fix.** The store [records its last bid under the old model](../../decisions/inputs-by-permanent-numbers.md#a-file-that-does-not-come-when-it-was-meant-to), and no load up to that counts under the new one. So a load is for the model that is in force in its interval.
 
 **Test.** `TestAGatewaysLoadKeepsToItsModelThoughThatIsPostponed`.
