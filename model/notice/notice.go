@@ -1,6 +1,7 @@
 // Package notice is a model of the replicas' pledges and notices: see internal/protocol/signer/notice.go.
 //
 // It has one interval, with one ballot in each turn. Of three replicas one lies, and so does one of four agents.
+// Agents' votes are counted in halves, since some regions may have two copies: see committing/halves.go.
 // The liars sign everything. Correct voters restart at will, and then adopt any lock that they are shown.
 package notice
 
@@ -21,8 +22,9 @@ const (
 
 const (
 	replicas = 2 // the correct ones, which come first among the voters
-	agents   = 3
-	quorum   = 2 // correct agents, with the liar
+	regions  = 3 // the honest ones
+	whole    = 2 // halves of a region's vote
+	quorum   = 4 // correct halves, with the liar's two
 	all      = 1<<replicas - 1
 	maxTurns = 3
 )
@@ -31,13 +33,25 @@ const (
 var Variants = []string{
 	"PLEDGE_WHILE_LOCKED", "RECEIPT_AFTER_PLEDGE", "SIGNS_AFTER_NOTICE", "ANY_LOCK_OVERRULES", "MAJORITY_NOTICE",
 	"NOTICE_WITHOUT_PLEDGES", "NO_LOCK_OVERRULES", "NO_RELEASE", "RELEASE_ONLY_FROM_THE_VOID", "RELEASE_CONFIRMERS",
-	"PLEDGE_AFTER_RECEIPT",
+	"PLEDGE_AFTER_RECEIPT", "COPY_COUNTS_WHOLE", "COPIES_OVERRULE",
 }
 
 type config struct {
 	turns   int
 	stolen  int // 1 if the liar has every replica's key
+	steady  int // 1 if no agent restarts, which leaves room for more copies
+	pairs   int // the regions that have two copies, which follow the replicas among the voters
 	variant string
+}
+
+func (c *config) voters() int { return replicas + regions + c.pairs }
+
+// weight is what an agent's vote counts for.
+func (c *config) weight(voter int) uint8 {
+	if voter < replicas+2*c.pairs && !c.is("COPY_COUNTS_WHOLE") {
+		return 1
+	}
+	return whole
 }
 
 func (c *config) is(variant string) bool { return c.variant == variant }
@@ -46,11 +60,13 @@ func (c *config) is(variant string) bool { return c.variant == variant }
 func Check(setting, names []string) (search.Result, error) {
 	c := &config{turns: 2}
 	var err error
-	c.variant, err = search.ReadSetting(setting, map[string][]any{"turns": {&c.turns}, "stolen": {&c.stolen}}, Variants)
+	c.variant, err = search.ReadSetting(setting, map[string][]any{
+		"turns": {&c.turns}, "stolen": {&c.stolen}, "pairs": {&c.pairs}, "steady": {&c.steady},
+	}, Variants)
 	if err != nil {
 		return search.Result{}, err
 	}
-	if c.turns > maxTurns {
+	if c.turns > maxTurns || c.pairs > regions {
 		return search.Result{}, errors.New("the case is too large for a packed state")
 	}
 	chosen, err := search.Select(c, properties, names)
@@ -76,7 +92,7 @@ type voter struct {
 type tally struct{ shares, countersignatures, receipts, confirmations uint8 }
 
 type state struct {
-	voters           [replicas + agents]voter
+	voters           [replicas + 2*regions]voter
 	tallies          [maxTurns][outcomes]tally
 	pledges, notices [maxTurns]uint8 // the set of replicas that have signed in each turn
 }
@@ -149,7 +165,7 @@ func (c *config) Start() state { return state{} }
 func (c *config) Next(s *state, f func(*state, move)) {
 	locks := c.locks(s)
 	var t state
-	for i := range s.voters {
+	for i := range c.voters() {
 		if i < replicas && c.stolen != 0 {
 			continue // the liar can sign all that a replica would
 		}
@@ -172,10 +188,23 @@ func (c *config) Next(s *state, f func(*state, move)) {
 			}
 		}
 		for _, l := range locks {
-			try("restarts, and adopts", l, func(_ *state, v *voter) { v.adopt(l) })
+			if i < replicas || c.steady == 0 {
+				try("restarts, and adopts", l, func(_ *state, v *voter) { v.adopt(l) })
+			}
 			c.confirm(s, i, l, try)
 		}
+		if s.voters[i].noticed > 0 && c.overruled(s) {
+			try("withdraws its notice against", vote{s.voters[i].noticed, dispatch}, func(_ *state, v *voter) { v.noticed = 0 })
+		}
 	}
+}
+
+// overruled is notifier.overrule: more halves than can be dishonest say that they have confirmed the dispatch.
+func (c *config) overruled(s *state) bool {
+	if c.is("COPIES_OVERRULE") {
+		return true // the lying region's two copies are more than one agent
+	}
+	return slices.ContainsFunc(s.voters[replicas:], func(v voter) bool { return v.lock.outcome == dispatch && v.adopted == 0 })
 }
 
 // An attempt makes a voter's move on a copy of the state.
@@ -198,7 +227,7 @@ func (c *config) sign(s *state, i int, turn uint8, locks []vote, try attempt) {
 			if i < replicas {
 				t.tally(p).countersignatures = 1
 			} else {
-				t.tally(p).shares = min(t.tally(p).shares+1, quorum)
+				t.tally(p).shares = min(t.tally(p).shares+c.weight(i), quorum)
 			}
 		})
 	}
@@ -224,7 +253,7 @@ func (c *config) confirm(s *state, i int, l vote, try attempt) {
 			}
 		} else {
 			v.confirmed = l.turn
-			t.tally(l).confirmations = min(t.tally(l).confirmations+1, quorum)
+			t.tally(l).confirmations = min(t.tally(l).confirmations+c.weight(i), quorum)
 		}
 	})
 }
@@ -247,21 +276,48 @@ func (c *config) lapse(s *state, i int, turn uint8, try attempt) {
 	}
 }
 
-// Pack implements search.Model. The agents are alike, so it puts them in order.
-func (c *config) Pack(s *state) state {
-	t := *s
-	rank := func(v voter) (n int) {
-		for _, field := range [...]uint8{v.turn, v.promised, v.lock.turn, v.lock.outcome, v.adopted, v.confirmed} {
-			n = n<<2 | int(field)
-		}
-		return n
+// A key is a state in a third of the room. Each field of a voter or a tally takes a few bits.
+type key struct {
+	voters           [replicas + 2*regions]uint16
+	tallies          [maxTurns][outcomes]uint8
+	pledges, notices [maxTurns]uint8
+}
+
+// Pack implements search.Model. It puts the copies in order, and the other agents.
+func (c *config) Pack(s *state) key {
+	k := key{pledges: s.pledges, notices: s.notices}
+	for i, v := range s.voters[:c.voters()] {
+		low := v.turn | v.promised<<2 | v.lock.turn<<4 | v.lock.outcome<<6 | v.adopted<<7
+		high := v.confirmed | v.pledged<<2 | v.noticed<<4 | v.receipted<<6
+		k.voters[i] = uint16(high)<<8 | uint16(low)
 	}
-	slices.SortFunc(t.voters[replicas:], func(a, b voter) int { return rank(a) - rank(b) })
-	return t
+	for turn := range s.tallies {
+		for outcome, t := range s.tallies[turn] {
+			k.tallies[turn][outcome] = t.shares | t.confirmations<<3 | t.countersignatures<<6 | t.receipts<<7
+		}
+	}
+	slices.Sort(k.voters[replicas : replicas+2*c.pairs])
+	slices.Sort(k.voters[replicas+2*c.pairs : c.voters()])
+	return k
 }
 
 // Unpack implements search.Model.
-func (c *config) Unpack(k *state) state { return *k }
+func (c *config) Unpack(k *key) state {
+	s := state{pledges: k.pledges, notices: k.notices}
+	for i, bits := range k.voters {
+		low, high := uint8(bits), uint8(bits>>8)
+		s.voters[i] = voter{
+			turn: low & 3, promised: low >> 2 & 3, lock: vote{low >> 4 & 3, low >> 6 & 1}, adopted: low >> 7,
+			confirmed: high & 3, pledged: high >> 2 & 3, noticed: high >> 4 & 3, receipted: high >> 6,
+		}
+	}
+	for turn := range k.tallies {
+		for outcome, t := range k.tallies[turn] {
+			s.tallies[turn][outcome] = tally{shares: t & 7, confirmations: t >> 3 & 7, countersignatures: t >> 6 & 1, receipts: t >> 7}
+		}
+	}
+	return s
+}
 
 type move struct {
 	voter int

@@ -6,8 +6,8 @@ var properties = map[string]func(*config, *state) bool{
 	"one_outcome": func(c *config, s *state) bool { return !c.committed(s, refusal) || !c.committed(s, dispatch) },
 	// No dispatch is ever saved for an interval of which every replica has given notice.
 	"true": func(c *config, s *state) bool {
-		whole := func(signers uint8) bool { return signers == all || signers != 0 && c.is("MAJORITY_NOTICE") }
-		return !slices.ContainsFunc(s.notices[:], whole) || !c.committed(s, dispatch)
+		suffice := func(signers uint8) bool { return signers == all || signers != 0 && c.is("MAJORITY_NOTICE") }
+		return !slices.ContainsFunc(s.notices[:], suffice) || !c.committed(s, dispatch)
 	},
 	// No correct agent confirms a void lock. So liars alone cannot have a notice withdrawn: see notifier.overrule.
 	"stands": func(c *config, s *state) bool {
@@ -57,7 +57,7 @@ func (c *config) allSign(s *state, lock vote, pledged uint8) bool {
 	if lock.turn == 0 || voids(pledged, lock) {
 		p.outcome, earlier = newRefusal, 0
 	}
-	for _, v := range s.voters {
+	for _, v := range s.voters[:c.voters()] {
 		if voids(pledged, lock) {
 			c.release(&v, lock, pledged)
 		}
