@@ -24,6 +24,7 @@ type kind int
 
 const (
 	branchesOnly kind = iota
+	splitsKnot        // likewise, but it has lifts: see lift.go. Only a docket tells it from the first kind.
 	producers         // it loses units, and none of those takes power: see levers.go
 	anyUnits
 	kinds
@@ -107,6 +108,9 @@ func (f *fault) file(carrying []Part) *filed {
 	scheduled := f.at(func(k *lost) float64 { return member(k).FlowMW })
 	published := f.at(func(k *lost) float64 { return member(k).FlowMW + member(k).BackMW })
 	c.events, c.kind, c.grade = [2]*event{scheduled, published}, max(scheduled.kind, published.kind), unbounded
+	if f.splits() {
+		c.kind = splitsKnot
+	}
 	if !f.feltEverywhere() {
 		c.grade = exactGradeOf(max(scheduled.strengthMW, published.strengthMW))
 	}

@@ -98,7 +98,8 @@ func (w *filing) docketFor(to *Patch, v *View, give Give, feared []float64, pric
 	own, regions := w.flows[to.regionIndex], len(feared)
 	s := &selection{filing: w, regionIndex: to.regionIndex, shown: map[int]bool{}, lengths: map[int]int{}}
 	fleet := to.screener.named.solved
-	feared = slices.Concat(feared, own.unitFears(v, own.flows, give, fleet, w.boundsMW[regions:], issuedMargin))
+	ofUnits := own.unitFears(v, own.flows, give, fleet, w.boundsMW[listOf(producers, 0, regions):], issuedMargin)
+	feared = slices.Concat(feared, to.knotFears(feared), ofUnits)
 	for list, fear := range feared {
 		if list%regions == to.regionIndex {
 			s.lengths[list] = 0

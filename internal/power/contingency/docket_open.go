@@ -207,8 +207,9 @@ func (n *namedAudit) strongestUnknown() (grades []Grade, hasKind [kinds]bool) {
 func (n *namedAudit) checkShowsEnough(feared []float64) error {
 	grades, hasKind := n.strongestUnknown()
 	regions := len(feared)
-	ofUnits := n.exposure.unitFears(&n.View, n.carried, n.Give, n.fleet, finiteBoundsMW(grades[regions:]), signedMargin)
-	feared = slices.Concat(feared, ofUnits)
+	boundsMW := finiteBoundsMW(grades[listOf(producers, 0, regions):])
+	ofUnits := n.exposure.unitFears(&n.View, n.carried, n.Give, n.fleet, boundsMW, signedMargin)
+	feared = slices.Concat(feared, n.knotFears(feared), ofUnits)
 	for list, g := range grades {
 		// The bounds pass over a line that nothing moves. Any one contingency holds that to its emergency rating.
 		noneShown := g > 0 && !hasKind[list/regions]

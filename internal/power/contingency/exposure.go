@@ -222,6 +222,7 @@ type roll struct {
 	unbounded []*event // those that are felt everywhere
 	all       []*event // the others that lose only branches
 	withUnits []*event // the rest
+	splitting []*event // those among all that have lifts
 	// byRegion has those of the last two in which each region has a part, the strongest first, and topsMW that strength.
 	byRegion [kinds][][]*event
 	topsMW   [kinds][]float32
@@ -243,6 +244,9 @@ func newRoll(events []*event, regions int) *roll {
 			continue
 		case e.kind == branchesOnly:
 			r.all = append(r.all, e)
+			if e.splits() {
+				r.splitting = append(r.splitting, e)
+			}
 		default:
 			r.addRises(e)
 		}
@@ -285,6 +289,7 @@ func (s *search) run(r *roll) {
 	}
 	if len(r.all) > 0 {
 		s.atHome(r.byRegion[branchesOnly][s.regionIndex])
+		s.atKnots(r.splitting)
 		s.branchesAfar(r)
 	}
 	if len(r.withUnits) > 0 {

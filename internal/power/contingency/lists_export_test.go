@@ -2,6 +2,7 @@ package contingency
 
 import (
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -45,12 +46,19 @@ func (a *Audit) NamedPairsSeen() (map[Name]float64, error) {
 func (a *Audit) NamedShown() int { return len(a.named.shown) }
 
 // TameErrors returns, for each tame trip, the most that any of its factors differs from what fine parts give throughout.
-func (c *Screener) TameErrors() (errs []float64) {
+// It also counts those that have lifts.
+func (c *Screener) TameErrors() (errs []float64, lifted int) {
 	for _, f := range c.named.all {
 		if f == nil || f.fate != guarded || f.tame == nil {
 			continue
 		}
-		wide, worst := &trip{skeleton: f.skeleton, members: f.members, opened: f.opened}, 0.0
+		opened := slices.Clone(f.opened)
+		for i, k := range opened {
+			if k.lift != nil {
+				opened[i].branch, opened[i].lift = f.skeleton.newBranch(k.branch.regionIndex, k.Line), nil
+			}
+		}
+		wide, worst := &trip{skeleton: f.skeleton, members: opened, opened: opened}, 0.0
 		if !wide.solveWide() {
 			worst = math.Inf(1)
 		}
@@ -66,6 +74,9 @@ func (c *Screener) TameErrors() (errs []float64) {
 			}
 		}
 		errs = append(errs, worst)
+		if f.splits() {
+			lifted++
+		}
 	}
-	return errs
+	return errs, lifted
 }

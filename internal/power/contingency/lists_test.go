@@ -352,13 +352,15 @@ func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown in
 func TestATameTripHasTheFactorsThatFinePartsGive(t *testing.T) {
 	t.Parallel()
 	var errs []float64
+	lifted := 0
 	for seed := range longtest.Choose[uint64](6, 60) {
 		g, c := newLattice(4*seed+2+seed%2), new(contingency.Screener)
 		g.switchSome(int(seed % 20))
 		g.snapshot(t).flowIn(t, c, g.under)
-		errs = append(errs, c.TameErrors()...)
+		some, count := c.TameErrors()
+		errs, lifted = append(errs, some...), lifted+count
 	}
-	if len(errs) < 30 || !(slices.Max(errs) <= 2e-10) { // a factor of 1e-10 counts as zero
-		t.Errorf("the factors of %d trips are off by up to %g", len(errs), slices.Max(errs))
+	if len(errs) < 30 || lifted < 10 || !(slices.Max(errs) <= 2e-10) { // a factor of 1e-10 counts as zero
+		t.Errorf("the factors of %d trips, of which %d have lifts, are off by up to %g", len(errs), lifted, slices.Max(errs))
 	}
 }

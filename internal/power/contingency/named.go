@@ -64,6 +64,7 @@ type lost struct {
 	*Member
 	part, at int // its place among the parts, and among that one's members
 	branch   branch
+	lift     *lift // nil unless it is a breaker between boundary buses, in a tame trip
 }
 
 // newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. last is the same contingency as it was before, or nil.
@@ -77,7 +78,7 @@ func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, 
 			if at < 0 {
 				continue
 			}
-			k := lost{&part.Members[at], i, at, s.tieOrBlank(part.Index, id)}
+			k := lost{&part.Members[at], i, at, s.tieOrBlank(part.Index, id), nil}
 			if grid.IsLead(id) {
 				leads = append(leads, k)
 			} else {
@@ -250,9 +251,18 @@ func (t *trip) leftOver(i int) []float64 {
 // carriedBy returns a branch's flow, by way of the skeleton, for 1 MW sent along each that opens. It uses no opening,
 // since only some parties have those.
 func (t *trip) carriedBy(l *branch) []float64 {
+	shares := make([]float64, len(t.opened))
+	for j, share := range t.carriedWithLifts(l) {
+		shares[j] = share.Coarse
+	}
+	return shares
+}
+
+// carriedWithLifts is carriedBy with the fine parts that lifts have.
+func (t *trip) carriedWithLifts(l *branch) []sparse.Wide {
 	trails, giveBack := t.borrowTrails()
 	defer giveBack()
-	return t.carriedAlong(trails, l)
+	return t.withLifts(l.terms, t.carriedAlong(trails, l))
 }
 
 // tripTrails has the trail of each branch that a trip opens, or an empty one until that is needed.
@@ -271,7 +281,7 @@ func (t *trip) borrowTrails() (trails *tripTrails, giveBack func()) {
 	return trails, func() { spareTrails.Put(trails) }
 }
 
-// carriedAlong is carriedBy, for a caller that asks about several branches.
+// carriedAlong is carriedBy without the lifts, for a caller that asks about several branches.
 func (t *trip) carriedAlong(trails *tripTrails, l *branch) []float64 {
 	s, shares := t.skeleton, make([]float64, len(t.opened))
 	var trail []float64
@@ -324,8 +334,12 @@ func (t *trip) tieFactor() (largest float64) {
 	if !s.capacitors && !within(maxMW, strength) {
 		return math.Inf(1)
 	}
+	lifted := t.liftedTies()
+	for i := 0; s.capacitors && i < len(lifted); i++ {
+		largest = max(largest, dense.Largest(t.factorsFrom(t.carriedBy(lifted[i]), nil)))
+	}
 	if !s.capacitors || t.wide == nil && (strength <= usualStrength || t.netStrength() <= usualStrength) {
-		return 0
+		return largest
 	}
 	var angles [][]float64
 	for j := range t.opened {
@@ -335,7 +349,7 @@ func (t *trip) tieFactor() (largest float64) {
 	for _, ties := range s.ties {
 		for i := range ties {
 			switch tie := &ties[i]; {
-			case t.opens(tie.id):
+			case t.opens(tie.id), slices.Contains(lifted, tie):
 				continue
 			case t.wide != nil:
 				factors = t.wide.factorsFrom(t.widelyCarriedBy(tie))

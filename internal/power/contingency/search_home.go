@@ -104,6 +104,7 @@ func (s *search) sendingAll(events []*event) (pushes []sparse.Push, held []dense
 				dense.AddScaled(angles, t.MWPerRad, byPort[s.skeleton.port(j, t.Bus)])
 			}
 		}
+		e.addLifts(angles, s.skeleton.start[s.regionIndex])
 		for bus, angle := range angles {
 			held[bus][lane] = angle
 		}

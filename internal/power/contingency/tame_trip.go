@@ -12,20 +12,26 @@ import (
 // for each MW sent along it is about 1e-15, and is known to 16 digits of its own. So only the couplings among the
 // members need fine parts, and the breakers beside them. The rest goes as for any other trip, and the usual bounds rule it out.
 //
-// A trip that is not tame is wide: see wide_trip.go.
+// A breaker between two boundary buses is first given a lift: see lift.go. A trip that is not tame is wide: see wide_trip.go.
 
 // solveTame is solve for a trip that opens a stiff branch. It changes nothing unless it finds the trip tame.
 func (t *trip) solveTame() bool {
-	atBoundary := func(k lost) bool { return k.branch.stiffTerms }
-	if len(t.leads) > 0 || slices.ContainsFunc(t.opened, atBoundary) || slices.ContainsFunc(t.opened, lost.lacksDigits) {
+	if len(t.leads) > 0 || slices.ContainsFunc(t.opened, lost.lacksDigits) {
 		return false
 	}
-	trails, giveBack := t.borrowTrails()
+	trial := &trip{skeleton: t.skeleton, opened: slices.Clone(t.opened)}
+	for i, k := range t.opened {
+		ordinary := !k.branch.stiffTerms
+		if !ordinary {
+			trial.opened[i], ordinary = t.skeleton.lifted(k)
+		}
+		if !ordinary {
+			return false
+		}
+	}
+	trails, giveBack := trial.borrowTrails()
 	defer giveBack()
-	trial := *t
-	w := trial.invert(func(i int) []sparse.Wide {
-		return t.withCouplings(i, widened(t.carriedAlong(trails, &t.opened[i].branch)))
-	})
+	w := trial.invert(func(i int) []sparse.Wide { return trial.withCouplings(i, trial.liftedAmongOpened(trails, i)) })
 	if w == nil || trial.doubted {
 		return false
 	}
@@ -35,9 +41,10 @@ func (t *trip) solveTame() bool {
 			gains[j] = append(gains[j], gain.Coarse)
 		}
 	}
-	if !t.keepsDigits(gains, trails) {
+	if !trial.keepsDigits(gains, trails) {
 		return false
 	}
+	copy(t.opened, trial.opened)
 	t.tame, t.gains = w, gains
 	return true
 }
@@ -55,13 +62,6 @@ func (t *trip) keepsDigits(gains [][]float64, trails *tripTrails) bool {
 		longest, sent = max(longest, length), sent+float64(length*math.Abs(gain/k.mwPerRad))
 	}
 	return within(1/sharpShare, longest*sent)
-}
-
-func widened(shares []float64) (wide []sparse.Wide) {
-	for _, share := range shares {
-		wide = append(wide, sparse.Wide{Coarse: share})
-	}
-	return wide
 }
 
 // blur is by how much a trip's factors magnify rounding. Fine parts have taken care of a breaker's gains.
@@ -101,7 +101,7 @@ func (x *exposure) findFactorsInKnots(e *effect) {
 		shares := make([]sparse.Wide, len(e.opened))
 		moves, coupled := x.movable(at)
 		if moves {
-			shares = widened(e.carriedBy(&x.branches[x.targets[at].index]))
+			shares = e.carriedWithLifts(&x.branches[x.targets[at].index])
 		}
 		for j, coupling := range couplings {
 			if coupled && coupling != nil {
