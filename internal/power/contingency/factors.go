@@ -200,19 +200,25 @@ func (v *Survey) bound(g *group) (low, high dense.Lanes) {
 	return low, high
 }
 
-// outerAngles returns those at so many of the buses in v.angles, for 1 MW sent along each of a group's outages.
-func (v *Survey) outerAngles(g *group, buses int) []dense.Lanes {
-	own, start := len(v.inside.equivalent.Buses), v.skeleton.start[v.regionIndex]
-	sent, angles := make([]dense.Lanes, own), make([]dense.Lanes, buses)
-	var felt []int32
+// sentOut returns what comes out at each of the region's boundary buses, for 1 MW sent along each of a group's outages, and a list of those buses.
+func (v *Survey) sentOut(g *group) (sent []dense.Lanes, buses []int32) {
+	sent = make([]dense.Lanes, len(v.inside.equivalent.Buses))
 	for i, o := range g.lanes {
 		for _, t := range o.terms {
-			sent[t.Bus-start][i] = t.MWPerRad / o.mwPerRad
+			sent[t.Bus-v.skeleton.start[v.regionIndex]][i] = t.MWPerRad / o.mwPerRad
 		}
 	}
 	for bus := range sent {
-		felt = append(felt, int32(bus))
+		buses = append(buses, int32(bus))
 	}
+	return sent, buses
+}
+
+// outerAngles returns those at so many of the buses in v.angles, for 1 MW sent along each of a group's outages.
+func (v *Survey) outerAngles(g *group, buses int) []dense.Lanes {
+	own, start := len(v.inside.equivalent.Buses), v.skeleton.start[v.regionIndex]
+	sent, felt := v.sentOut(g)
+	angles := make([]dense.Lanes, buses)
 	for at := range angles {
 		dense.Mix(&angles[at], sent, felt, v.angles[at])
 	}
@@ -224,75 +230,112 @@ func (v *Survey) outerAngles(g *group, buses int) []dense.Lanes {
 	return angles
 }
 
-// sweep works out the blocks of some lines in the order of their rows, and shows each with its place in that list and its largest size. It returns the largest
-// size in each lane. extreme may be nil, or else is shown the angles at the ends of the group's own lines and of capacitors.
-func (v *Survey) sweep(g *group, outer []dense.Lanes, lines []int, take func(at int, factors *dense.Lanes, size float64), extreme func(*dense.Lanes)) (sizes dense.Lanes) {
+// sweep works out the blocks of some lines, which are in the order of their rows, and shows each with its place in that list and its largest size.
+// It returns the largest size in each lane, if those are all the lines. extreme may be nil, or else is shown the angles at the ends of the group's own lines and of capacitors.
+func (v *Survey) sweep(g *group, outer []dense.Lanes, asked []int, take func(at int, factors *dense.Lanes, size float64), extreme func(*dense.Lanes)) (sizes dense.Lanes) {
 	var gains, factors, unused dense.Lanes
 	for i, o := range g.lanes {
 		if o.screened && !o.fine {
 			gains[i] = o.gain
 		}
 	}
+	tally, lines := v.newTally(asked)
 	fine, edges, t := v.fineBlocks(g, lines), v.inside.paths.Edges(), v.inside.layout()
 	number := t.group[g.outages[0]]
 	tour := t.tour
 	if len(lines) < len(t.lines) {
 		tour = v.inside.paths.Tour(lines)
 	}
-	tour.Sweep(g.outages, outer[:len(v.inside.equivalent.Buses)], func(at int, from, to *dense.Lanes) {
+	// amend gives the factors of a line, at its place, those that take fine parts.
+	amend := func(at int) (size float64) {
 		l := lines[at]
+		for i := range g.lanes {
+			if o := &g.lanes[i]; g.outages[i] == l {
+				factors[i] = 0
+			} else if v.takesFineParts(o, l) {
+				factors[i] = fine[at][i]
+			}
+		}
+		return factors.Raise(&sizes)
+	}
+	var later [][2]int // the places of the breakers that are tallied, among both lists
+	next := 0
+	tour.Sweep(g.outages, outer[:len(v.inside.equivalent.Buses)], func(at int, from, to *dense.Lanes) {
+		l, size := lines[at], 0.0
 		weight, member := edges[l].Weight, t.group[l] == number
 		if extreme != nil && (member || weight < 0) {
 			extreme(from)
 			extreme(to)
 		}
+		isAsked := next < len(asked) && asked[next] == l
+		if isAsked {
+			next++
+		}
 		switch {
 		case v.radials[l]:
-			take(at, &noFactors, 0)
+			factors = noFactors
+		case v.tallies(l):
+			later = append(later, [2]int{at, next - 1})
+			return
 		case member || fine != nil && fine[at] != nil:
 			dense.Apart(&factors, from, to, &gains, &unused, weight)
-			for i, o := range g.lanes {
-				if g.outages[i] == l {
-					factors[i] = 0
-				} else if o.screened && (o.fine || v.lines[l].needsFineParts()) {
-					factors[i] = fine[at][i]
-				}
-			}
-			take(at, &factors, factors.Raise(&sizes))
+			size = amend(at)
 		default:
-			take(at, &factors, dense.Apart(&factors, from, to, &gains, &sizes, weight))
+			size = dense.Apart(&factors, from, to, &gains, &sizes, weight)
+		}
+		tally.add(edges[l], &factors)
+		if isAsked {
+			take(next-1, &factors, size)
 		}
 	})
+	if tally == nil {
+		return sizes
+	}
+	defer spareTallies.Put(tally.entering)
+	v.complete(tally, g, &gains)
+	for _, places := range later {
+		at := places[0]
+		tally.factorsOf(&factors, v.inside.knotOf(lines[at]), lines[at])
+		if fine != nil && fine[at] != nil || t.group[lines[at]] == number {
+			take(places[1], &factors, amend(at))
+		} else {
+			take(places[1], &factors, factors.Raise(&sizes))
+		}
+	}
 	return sizes
 }
 
 var noFactors dense.Lanes
 
+// takesFineParts reports whether a line's factor for an outage does.
+func (v *Survey) takesFineParts(o *lane, l int) bool {
+	return o.screened && (o.fine || v.lines[l].needsFineParts() && !(v.tallies(l) && o.tallies()))
+}
+
 // fineBlocks has, for each of some lines, those of its factors that take fine parts. A line that has none has nil, and so may the list be.
-func (v *Survey) fineBlocks(g *group, lines []int) []*dense.Lanes {
-	anyOutage := slices.ContainsFunc(g.lanes, func(o lane) bool { return o.screened && o.fine })
-	if !anyOutage && !v.fineLines {
-		return nil
-	}
-	blocks := make([]*dense.Lanes, len(lines))
-	var places, stiffLines []int
-	for at, l := range lines {
-		if v.lines[l].needsFineParts() {
-			places, stiffLines = append(places, at), append(stiffLines, l)
+func (v *Survey) fineBlocks(g *group, lines []int) (blocks []*dense.Lanes) {
+	for i := range g.lanes {
+		o := &g.lanes[i]
+		if !o.screened || !v.fineLines && o.tallies() {
+			continue
 		}
-		if anyOutage || v.lines[l].needsFineParts() {
-			blocks[at] = new(dense.Lanes)
+		var places, some []int
+		for at, l := range lines {
+			if v.takesFineParts(o, l) {
+				places, some = append(places, at), append(some, l)
+			}
 		}
-	}
-	for i, o := range g.lanes {
-		if o.screened && o.fine {
-			for at, factor := range v.fineFactors(g.outages[i], o.branch, lines) {
-				blocks[at][i] = factor
+		if len(some) == 0 {
+			continue
+		}
+		if blocks == nil {
+			blocks = make([]*dense.Lanes, len(lines))
+		}
+		for j, factor := range v.fineFactors(g.outages[i], o.branch, some) {
+			if blocks[places[j]] == nil {
+				blocks[places[j]] = new(dense.Lanes)
 			}
-		} else if o.screened && len(places) > 0 {
-			for j, factor := range v.fineFactors(g.outages[i], o.branch, stiffLines) {
-				blocks[places[j]][i] = factor
-			}
+			blocks[places[j]][i] = factor
 		}
 	}
 	return blocks

@@ -32,7 +32,7 @@ type Member struct {
 	// Couplings has what each of the part's lines carries of 1 MW sent along this one, while the boundary's angles are held.
 	Couplings      []float64
 	FineCouplings  []float64 // empty unless the line is very short
-	FineTerms      []Term    // empty unless the line is stiff: see fineTerms
+	FineTerms      []Term    // empty unless the line is a breaker: see fineTerms
 	FlowMW, BackMW float64   // only in a brief: see Outage
 
 	shapeHash *merkle.Hash // nil, or else that of all but the flows
@@ -66,11 +66,11 @@ func (b *Bitmap) Code(c *wire.Coder) { c.Bytes((*[]byte)(b)) }
 
 // A cut is the share of a Part that changes only with the region's own network.
 type cut struct {
-	number  int
-	ties    []int // the contingency's that end in the region
-	members []Member
-	pieces  []Piece
-	pieceOf []uint8 // by bus, from 1; 0 for a bus that is in none
+	number    int
+	ties      []int // the contingency's that end in the region
+	members   []Member
+	pieces    []Piece
+	fragments []sparse.Fragment // by piece
 }
 
 // allCuts has one for each named contingency that has a line or a tie of the region.
@@ -96,7 +96,8 @@ func (in *Inside) allCuts() (cuts []cut) {
 			cuts, lines = append(cuts, cut{number: i + 1, ties: ties}), append(lines, own)
 		}
 	}
-	dense.InRuns(len(cuts), 20*len(in.lines), func(from, to int) {
+	const cutNs = 20_000
+	dense.InRuns(len(cuts), cutNs, func(from, to int) {
 		for i := from; i < to; i++ {
 			in.cutAt(&cuts[i], lines[i])
 		}
@@ -121,36 +122,18 @@ func (in *Inside) cutAt(c *cut, lines []int) {
 	if len(lines) == 0 {
 		return
 	}
-	edges := slices.Clone(in.paths.Edges())
-	for _, l := range lines {
-		edges[l].To = edges[l].From
-	}
-	piece, _ := sparse.Pieces(edges, in.paths.Nodes())
-	var touched []int
-	for _, l := range lines {
+	var ends [][2]int
+	c.fragments, ends = in.web().Sever(lines)
+	for i, l := range lines {
 		m := in.member(l, lines)
 		if !within(maxShare, m.Couplings...) { // a brief could not carry them, and these make the loss singular
 			m.Couplings = slices.Repeat([]float64{2 * maxShare}, len(lines))
 		}
-		e := in.paths.Edges()[l]
-		for side, bus := range [2]int{e.From, e.To} {
-			if !slices.Contains(touched, piece[bus]) {
-				touched = append(touched, piece[bus])
-			}
-			m.Ends[side] = slices.Index(touched, piece[bus])
-		}
+		m.Ends = ends[i]
 		m.hashShape()
 		c.members = append(c.members, m)
 	}
-	c.pieces, c.pieceOf = make([]Piece, len(touched)), make([]uint8, len(piece))
-	for bus := range piece {
-		c.pieceOf[bus] = uint8(1 + slices.Index(touched, piece[bus]))
-	}
-	for at, bus := range in.paths.Factor().Kept {
-		if k := c.pieceOf[bus]; k > 0 {
-			c.pieces[k-1].Buses = append(c.pieces[k-1].Buses, at)
-		}
-	}
+	c.pieces = in.web().piecesOf(c.fragments)
 }
 
 func (in *Inside) member(l int, lines []int) Member {
@@ -159,18 +142,18 @@ func (in *Inside) member(l int, lines []int) Member {
 		return in.leadMember(line.ID, lines)
 	}
 	m := Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}}
-	m.Couplings = in.paths.Carried(l, lines, in.stiff || !within(fineMWPerRad, line.MWPerRad))
-	if within(fineMWPerRad, line.MWPerRad) {
-		return m
+	var fine []sparse.Wide
+	if !within(fineMWPerRad, line.MWPerRad) {
+		fine, m.FineTerms = in.fineCouplings(l, lines)
 	}
-	alone := in.sentAlone(l)
-	if in.hasFineTerms(l) {
-		m.FineTerms = in.fineTerms(l, alone)
-	}
-	for i, share := range in.wideShares(l, alone, lines) {
-		if in.hasFineTerms(l) { // so that no fine part is too large to state
-			m.Couplings[i] = share.Coarse + 0
+	if fine != nil && sparse.Stiff(line.MWPerRad) { // so that no fine part is too large to state
+		for _, share := range fine {
+			m.Couplings = append(m.Couplings, share.Coarse+0)
 		}
+	} else {
+		m.Couplings = in.paths.Carried(l, lines, in.stiff || !within(fineMWPerRad, line.MWPerRad))
+	}
+	for i, share := range fine {
 		m.FineCouplings = append(m.FineCouplings, finePart(share, m.Couplings[i]))
 	}
 	return m
@@ -179,16 +162,6 @@ func (in *Inside) member(l int, lines []int) Member {
 // inService reports whether one of the part's members is not the lead of a unit that is off.
 func (part *Part) inService(m Member) bool {
 	return !grid.IsLead(m.Branch) || part.Pieces[m.Ends[0]].Busy
-}
-
-// busyBuses lists the region's buses that are not idle.
-func (in *Inside) busyBuses(idle Bitmap) (busy []int) {
-	for bus := range in.paths.Nodes() {
-		if !idle.Has(bus) {
-			busy = append(busy, bus)
-		}
-	}
-	return busy
 }
 
 type numberedPart struct {
@@ -226,12 +199,7 @@ func (p *Patch) holdingOf(v *View) (h holding) {
 	if in == nil {
 		return h
 	}
-	busy := in.busyBuses(v.Idle)
-	for at, bus := range in.paths.Factor().Kept {
-		if slices.Contains(v.Terminals, at) {
-			busy = append(busy, bus)
-		}
-	}
+	busy := in.web().busyBuses(v)
 	if p.losesGens {
 		_, h.capacitiesMW = in.inject(v.Capacities, nil)
 	}
@@ -242,22 +210,16 @@ func (p *Patch) holdingOf(v *View) (h holding) {
 			h.parts = append(h.parts, numberedPart{cuts[i].number, part})
 		}
 	}
-	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
-	pieceBusy, kept := make([]bool, len(firsts)), in.paths.Factor().Kept
-	for _, bus := range busy {
-		pieceBusy[piece[bus]] = true
-	}
-	h.busy = BitmapOf(len(kept), func(at int) bool { return pieceBusy[piece[kept[at]]] })
+	kept := in.paths.Factor().Kept
+	h.busy = BitmapOf(len(kept), func(at int) bool { return busy.counts[in.web().Piece[kept[at]]] > 0 })
 	return h
 }
 
-// partFrom takes the region's buses that are not idle. The part has no members if none is in service.
-func (p *Patch) partFrom(c *cut, busy []int) Part {
+// partFrom returns a part that has no members if none is in service.
+func (p *Patch) partFrom(c *cut, busy *busyBuses) Part {
 	part := Part{Index: p.regionIndex, Members: slices.Clip(c.members), Pieces: slices.Clone(c.pieces)}
-	for i, idle := 0, len(c.pieces); i < len(busy) && idle > 0; i++ {
-		if k := c.pieceOf[busy[i]]; k > 0 && !part.Pieces[k-1].Busy {
-			part.Pieces[k-1].Busy, idle = true, idle-1
-		}
+	for i := range part.Pieces {
+		part.Pieces[i].Busy = busy.in(c.fragments, i) > 0
 	}
 	if !slices.ContainsFunc(part.Members, part.inService) {
 		part.Members, part.Pieces = nil, nil

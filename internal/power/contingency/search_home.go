@@ -124,60 +124,8 @@ func (s *search) sendingAll(events []*event) (pushes []sparse.Push, held []dense
 	return pushes, held, doubtsMW
 }
 
-// A knot is some buses that closed breakers join. The angles in it are equal to the last digit, so they give no
-// breaker's flow. But none carries more than all that enters and leaves the knot.
-type knots struct {
-	of []int // by bus, or -1 for one that is in none
-	// lines counts those that end in each. It is infinite if that is no bound: where the boundary's ties may
-	// send something through the knot, or one of its breakers is a capacitor.
-	lines            []float64
-	heaviestMWPerRad float64 // among the region's other lines
-}
-
-func (in *Inside) allKnots() *knots {
-	k := &knots{of: slices.Repeat([]int{-1}, in.paths.Nodes())}
-	var breakers, others []sparse.Edge
-	for _, e := range in.paths.Edges() {
-		if sparse.Stiff(e.Weight) {
-			breakers = append(breakers, e)
-		} else {
-			others, k.heaviestMWPerRad = append(others, e), max(k.heaviestMWPerRad, math.Abs(e.Weight))
-		}
-	}
-	piece, firsts := sparse.Pieces(breakers, in.paths.Nodes())
-	knotOf := slices.Repeat([]int{-1}, len(firsts))
-	for _, e := range breakers {
-		if knotOf[piece[e.From]] < 0 {
-			knotOf[piece[e.From]], k.lines = len(k.lines), append(k.lines, 0)
-		}
-		k.of[e.From], k.of[e.To] = knotOf[piece[e.From]], knotOf[piece[e.From]]
-		if e.Weight < 0 {
-			k.lines[k.of[e.From]] = math.Inf(1)
-		}
-	}
-	for _, e := range others {
-		k.eachEnd(e, func(knot int) { k.lines[knot]++ })
-	}
-	bordering := make([]bool, len(k.lines))
-	for _, bus := range in.paths.Factor().Kept {
-		if knot := k.of[bus]; knot >= 0 && bordering[knot] {
-			k.lines[knot] = math.Inf(1)
-		} else if knot >= 0 {
-			bordering[knot] = true
-		}
-	}
-	return k
-}
-
-func (k *knots) eachEnd(e sparse.Edge, do func(knot int)) {
-	for _, bus := range [2]int{e.From, e.To} {
-		if k.of[bus] >= 0 {
-			do(k.of[bus])
-		}
-	}
-}
-
 // throughKnots adds up, for each knot and lane, the sizes of all that an event adds to what enters and leaves it.
+// No breaker of a closed knot carries more.
 type throughKnots struct {
 	*knots
 	mw []dense.Lanes
@@ -189,7 +137,7 @@ func (s *search) throughKnots(pushes []sparse.Push) *throughKnots {
 	if !slices.ContainsFunc(in.layout().breakers, func(l int) bool { return !math.IsInf(s.floorsMW[l], 1) }) {
 		return nil
 	}
-	t := &throughKnots{in.knots(), make([]dense.Lanes, len(in.knots().lines))}
+	t := &throughKnots{in.knots(), make([]dense.Lanes, len(in.knots().all))}
 	for _, push := range pushes {
 		t.eachEnd(in.paths.Edges()[push.Edge], func(knot int) { t.mw[knot][push.Solve] += math.Abs(push.Amount) })
 	}
@@ -211,5 +159,8 @@ func (t *throughKnots) add(line sparse.Edge, movedMW *dense.Lanes) {
 // boundMW is the most that an event moves a breaker by, if each line may be off by so much.
 func (t *throughKnots) boundMW(breaker sparse.Edge, lane int, doubtMW float64) float64 {
 	knot := t.of[breaker.From]
-	return t.mw[knot][lane] + (1+t.lines[knot])*doubtMW
+	if !t.all[knot].closed() {
+		return math.Inf(1)
+	}
+	return t.mw[knot][lane] + float64(1+2*len(t.all[knot].lines))*doubtMW
 }

@@ -18,11 +18,13 @@ type Survey struct {
 	*Patch
 
 	inside      *Inside
-	lines       []*branch   // those that the boundary cannot move are not measured here, but in their lanes
-	bridge      []bool      // by line, and then by tie that the region owns
-	radials     []bool      // by line: it is a bridge by its figures, so no outage moves it
-	fineLines   bool        // the flow of some line takes fine parts
-	stiffShares [][]float64 // by line, if it has stiff terms: what it carries of 1 MW put in at each of the region's ports
+	lines       []*branch         // those that the boundary cannot move are not measured here, but in their lanes
+	bridge      []bool            // by line, and then by tie that the region owns
+	radials     []bool            // by line: it is a bridge by its figures, so no outage moves it
+	fineLines   bool              // the flow of some line takes fine parts, and is not tallied
+	stiffShares [][]float64       // by line, if it has stiff terms: what it carries of 1 MW put in at each of the region's ports
+	tallied     []bool            // by line, or nil: see tally.go
+	fromTies    map[int][]float64 // by a knot's slot: see tieShares
 	groups      []*group
 	outages     span          // those that this survey speaks of
 	room        *atomic.Int64 // for how many more blocks
@@ -86,10 +88,11 @@ func (in *Inside) survey(p *Patch) *Survey {
 			v.lines[l] = &branch{id: line.ID, mwPerRad: line.MWPerRad}
 		}
 		v.radials = append(v.radials, len(v.lines[l].terms) > 0 && v.lines[l].radial())
-		v.fineLines = v.fineLines || v.lines[l].needsFineParts()
 	}
+	v.findTallied()
 	v.stiffShares = make([][]float64, len(in.lines))
 	for l, line := range v.lines {
+		v.fineLines = v.fineLines || line.needsFineParts() && !v.tallies(l)
 		if line.stiffTerms {
 			v.stiffShares[l] = p.skeleton.sharesAt(line, p.regionIndex)
 		}

@@ -88,16 +88,21 @@ func (x *exposure) besideOpened(at int, t *trip) bool {
 	return false
 }
 
-// findFactorsInKnots does so for all such breakers at once, since it takes a solve of the whole region for each member.
+// findFactorsInKnots does so for all such breakers at once, since it takes solves for each member.
 func (x *exposure) findFactorsInKnots(e *effect) {
-	couplings := make([]func(int) sparse.Wide, len(e.opened))
+	var breakers []int
 	for j := range e.opened {
-		couplings[j] = x.wideCouplings(e.opened[j].Branch)
-	}
-	for at := range x.inside.lines {
-		if !x.besideOpened(at, e.trip) {
-			continue
+		if k, own := x.inside.line(e.opened[j].Branch); own && x.inside.knotOf(k) != nil {
+			breakers = append(breakers, x.inside.knotOf(k).breakers...)
 		}
+	}
+	slices.Sort(breakers)
+	breakers = slices.Compact(breakers)
+	couplings := make([][]sparse.Wide, len(e.opened))
+	for j := range e.opened {
+		couplings[j] = x.couplingsOn(breakers, e.opened[j].Branch)
+	}
+	for i, at := range breakers {
 		shares := make([]sparse.Wide, len(e.opened))
 		moves, coupled := x.movable(at)
 		if moves {
@@ -105,9 +110,26 @@ func (x *exposure) findFactorsInKnots(e *effect) {
 		}
 		for j, coupling := range couplings {
 			if coupled && coupling != nil {
-				shares[j] = shares[j].Plus(coupling(at))
+				shares[j] = shares[j].Plus(coupling[i])
 			}
 		}
 		e.factors[at] = e.tame.factorsFrom(shares)
 	}
+}
+
+// couplingsOn returns those of a member on some of the region's lines. It is nil unless the member is one too.
+func (x *exposure) couplingsOn(lines []int, branch int) (shares []sparse.Wide) {
+	k, own := x.inside.line(branch)
+	if !own {
+		return nil
+	}
+	if !within(fineMWPerRad, x.inside.lines[k].MWPerRad) {
+		if shares, _ = x.inside.fineCouplings(k, lines); shares != nil {
+			return shares
+		}
+	}
+	for _, share := range x.inside.paths.Carried(k, lines, true) {
+		shares = append(shares, sparse.Wide{Coarse: share})
+	}
+	return shares
 }

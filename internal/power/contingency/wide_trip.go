@@ -77,8 +77,10 @@ func (s *Skeleton) wideAngles(k lost) sparse.Vector {
 	return angles
 }
 
+// hasFineTerms reports whether a line is a breaker whose terms may be vast, and can be corrected.
 func (in *Inside) hasFineTerms(k int) bool {
-	return sparse.Stiff(in.lines[k].MWPerRad) && in.alone() != nil && in.linked() != nil
+	n := in.knotOf(k)
+	return n != nil && !n.closed() && in.alone() != nil && in.linked() != nil
 }
 
 // fineTerms are what a stiff line's terms lack, for the links to give the very angles that the region's own lines do. When all

@@ -14,6 +14,7 @@ import (
 // Paths solves for such transfers, and visits only the nodes that matter. Goroutines may share it.
 type Paths struct {
 	factor  *Factor
+	held    func() *Factor // see grounded
 	edges   []Edge
 	lowest  []int32 // by edge: the removal of the end that went first, or -1 if both are kept
 	removal []int32 // by node, or -1 for one that is kept
@@ -69,6 +70,7 @@ func (f *Factor) Paths(edges []Edge) *Paths {
 	for i, e := range edges {
 		p.lowest[i] = p.firstRemoved(int32(e.From), int32(e.To))
 	}
+	p.held = sync.OnceValue(p.grounded)
 	p.scratch.New = func() any { return &walk{place: make([]int32, n)} }
 	return p
 }
@@ -155,9 +157,9 @@ func (p *Paths) end(w *walk) {
 	p.scratch.Put(w)
 }
 
-// restrict makes the part of the factor that a walk has reached.
-func (p *Paths) restrict(w *walk) *Factor {
-	f, part := p.factor, &w.part
+// restrict makes the part of a factor that a walk has reached.
+func (f *Factor) restrict(p *Paths, w *walk) *Factor {
+	part := &w.part
 	*part = Factor{Kept: f.Kept, removals: part.removals[:0], fronts: part.fronts[:0], to: part.to[:0], share: part.share[:0]}
 	for i, k := range w.reached {
 		if end := p.front[k]; end > 0 && (i == 0 || p.front[w.reached[i-1]] != end) { // a path that enters a front has the rest of it
@@ -170,36 +172,19 @@ func (p *Paths) restrict(w *walk) *Factor {
 	return part
 }
 
-// solve sends an amount between the ends of an edge, while the kept nodes are held at zero. It returns the injections that this comes
-// to at those nodes, and what some edges carry. All have the very bits of a whole solve, with fine parts if wide is set.
-func (p *Paths) solve(along int, amount float64, edges []int, wide bool) (reduced, flows []float64) {
-	w := p.begin([]int{along}, edges)
-	defer p.end(w)
-	part, x := p.restrict(w), w.zeros(p.Nodes())
-	if !wide {
-		x.Fine = nil
-	}
-	x.Move(p.edges[along].From, p.edges[along].To, amount, -1)
-	reduced, flows = x.Solve(part, Vector{}).Coarse, make([]float64, len(edges))
-	for i, edge := range edges {
-		e := p.edges[edge]
-		flows[i] = e.Weight * x.Between(e.From, e.To)
-	}
-	for _, r := range part.removals {
-		x.Set(int(r.node), Wide{})
-	}
-	return reduced, flows
-}
-
-// Carried returns what some edges carry of a unit sent along one: see solve.
-func (p *Paths) Carried(along int, edges []int, wide bool) []float64 {
-	_, flows := p.solve(along, 1, edges, wide)
-	return flows
-}
-
-// Reduced returns what an amount sent along an edge comes to at the kept nodes. It works with fine parts.
+// Reduced returns what an amount sent along an edge comes to at the kept nodes. It has the very bits of a whole Reduce with fine parts.
 func (p *Paths) Reduced(along int, amount float64) []float64 {
-	reduced, _ := p.solve(along, amount, nil, true)
+	w := p.begin([]int{along})
+	defer p.end(w)
+	part, x := p.factor.restrict(p, w), w.zeros(p.Nodes())
+	x.Move(p.edges[along].From, p.edges[along].To, amount, -1)
+	x.Reduce(part)
+	reduced := make([]float64, len(part.Kept))
+	for i, node := range part.Kept {
+		reduced[i] = x.Coarse[node]
+		x.Set(node, Wide{})
+	}
+	x.clearRemoved(part)
 	return reduced
 }
 

@@ -116,9 +116,9 @@ func (p *Paths) reduceWidely(w *walk, pushes []Push) {
 	if len(pushes) == 0 {
 		return
 	}
-	part, x := p.restrict(w), w.zeros(p.Nodes())
+	part, x := p.held().restrict(p, w), w.zeros(p.Nodes())
 	for _, push := range pushes {
-		x.Move(p.edges[push.Edge].From, p.edges[push.Edge].To, push.Amount, -1)
+		p.send(x, push.Edge, Wide{Coarse: push.Amount})
 		x.Reduce(part)
 		for i, r := range part.removals {
 			w.arrived[i][push.Solve] += x.Coarse[r.node]

@@ -17,7 +17,7 @@ type Transfer struct {
 func (p *Paths) Transfer(along int, amount float64) Transfer {
 	w := p.begin([]int{along})
 	defer p.end(w)
-	part, x := p.restrict(w), w.zeros(p.Nodes())
+	part, x := p.factor.restrict(p, w), w.zeros(p.Nodes())
 	x.Move(p.edges[along].From, p.edges[along].To, amount, -1)
 	x.Reduce(part)
 	t := Transfer{append([]int32(nil), w.reached...), make([]float64, len(w.reached))}
@@ -50,7 +50,7 @@ func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) 
 		}
 		return 0
 	}
-	part := p.restrict(w)
+	part := p.factor.restrict(p, w)
 	for i, node := range part.to {
 		part.to[i] = place(int(node))
 	}
