@@ -124,7 +124,6 @@ type Budget struct {
 	turn    *Turns
 	bucket  Bucket // belongs to whoever has the turn
 	delayed atomic.Uint64
-	unused  atomic.Int64 // units that were spent, and have been given back
 }
 
 // NewBudget returns a full budget.
@@ -143,7 +142,7 @@ func (b *Budget) spend(ctx context.Context, name string, n int, headStart time.D
 	}
 	defer b.turn.Done()
 	// Those who give up spend nothing, or they could run up a debt for the rest.
-	if debt := b.bucket.Spend(-int(b.unused.Swap(0))); debt > 0 {
+	if debt := b.bucket.Spend(0); debt > 0 {
 		b.delayed.Add(1)
 		if !sleep.For(ctx, debt) {
 			return ctx.Err()

@@ -61,13 +61,6 @@ func (u *Uplink) Spend(ctx context.Context, name string, n int, roundTrip time.D
 	return u.pace.spend(ctx, name, n, min(tripsAhead*roundTrip, maxHeadStart))
 }
 
-// Refund gives back bytes that were spent, and then not needed.
-func (u *Uplink) Refund(n int) {
-	if u.Paced() {
-		u.pace.unused.Add(int64(n))
-	}
-}
-
 // Thin reports whether the line is known to be slower than packing is.
 func (u *Uplink) Thin() bool { return u.thin }
 

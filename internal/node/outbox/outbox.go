@@ -67,7 +67,7 @@ func (o *Outbox) Push(frame []byte, route Route) error {
 	}
 	// A replacement goes to the back even if it is identical, because it may
 	// depend on a frame that was pushed in between.
-	if old := o.byTopic[route]; old != nil && old.taken == 0 && old.end == 0 {
+	if old := o.byTopic[route.topic()]; old != nil && old.taken == 0 && old.end == 0 {
 		o.lanes[route.Lane] = slices.DeleteFunc(o.lanes[route.Lane], func(other *item) bool { return other == old })
 		o.drop(old, Replaced)
 	} else if twin := o.twin(it); twin != nil {
@@ -89,7 +89,7 @@ func (o *Outbox) Push(frame []byte, route Route) error {
 		o.byContent[it.print] = it
 	}
 	if route.Topic != 0 {
-		o.byTopic[route] = it
+		o.byTopic[route.topic()] = it
 	}
 	o.watch(frame, Queued)
 	return nil
@@ -100,7 +100,7 @@ func (o *Outbox) Push(frame []byte, route Route) error {
 func (o *Outbox) twin(it *item) *item {
 	twin := o.byContent[it.print]
 	if it.route.Topic != 0 {
-		twin = o.byTopic[it.route]
+		twin = o.byTopic[it.route.topic()]
 	}
 	if it.route.Repeat || twin == nil || !bytes.Equal(twin.frame, it.frame) {
 		return nil
@@ -153,7 +153,7 @@ func (o *Outbox) Next(maxBytes int, last Lane) (Chunk, bool) {
 			break
 		}
 		it := o.lanes[lane][0]
-		c := Chunk{lane, it.frame, it.taken, min(it.taken+maxBytes, len(it.frame)), it.route.Pack}
+		c := Chunk{lane, it.frame, it.taken, min(it.taken+maxBytes, len(it.frame)), it.route.Series}
 		it.taken, o.sent = c.To, o.sent+uint64(c.Bytes())
 		if c.Last() {
 			o.lanes[lane][0] = nil
@@ -246,7 +246,7 @@ func (o *Outbox) forget(it *item) {
 	if o.byContent[it.print] == it {
 		delete(o.byContent, it.print)
 	}
-	if o.byTopic[it.route] == it {
-		delete(o.byTopic, it.route)
+	if o.byTopic[it.route.topic()] == it {
+		delete(o.byTopic, it.route.topic())
 	}
 }

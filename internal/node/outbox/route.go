@@ -16,7 +16,7 @@ const (
 type Route struct {
 	Lane Lane
 	// Topic, unless it is 0, says that this frame makes useless any earlier one
-	// whose route is the same.
+	// whose route is the same, but for its series.
 	Topic uint8
 	// Withdraws, unless it is 0, is another topic whose frames the peer no longer wants.
 	// They are dropped even if they have begun.
@@ -27,10 +27,34 @@ type Route struct {
 	Repeat bool
 	// Spare says that the frame will be asked for again, and so may be dropped to keep within SpareBytes.
 	Spare bool
-	// Pack says that the frame may be packed, which only its sender's own report may. If two parties' bytes were
-	// packed together, the length would tell an eavesdropper whether one had guessed the other's figures.
-	Pack bool
+	// Series, unless it is zero, says that the frame may be packed.
+	Series Series
 }
+
+// topic is what two routes must share for one's frame to replace the other's.
+func (r Route) topic() Route {
+	r.Series = Series{}
+	return r
+}
+
+// A Series is one region's frames of one kind. A link may pack a frame against the last of each of that author's series, and
+// against nothing else. So only a frame whose every figure is one region's may have a series. If two parties' bytes were
+// packed together, the length would tell an eavesdropper whether one had guessed the other's figures.
+type Series struct {
+	Author uint64
+	Kind   uint8 // below Kinds
+}
+
+// The kinds of series. A frame is most like the last of its own kind, which may be a whole interval old.
+const (
+	kindOpening uint8 = 1 + iota
+	kindAnswer
+	kindResult
+	kindEquivalent
+	kindLines
+
+	Kinds = 6
+)
 
 // A Fate is something that happens to a frame. Each is a Duplicate or Queued,
 // and one that is Queued later meets exactly one of the others.
@@ -57,7 +81,7 @@ type Chunk struct {
 	Lane     Lane
 	Frame    []byte
 	From, To int
-	Pack     bool // as in its route
+	Series   Series // as in its route
 }
 
 // Last reports whether the chunk completes its frame.

@@ -96,6 +96,9 @@ type Limits struct {
 	Share  string
 	// Pack says that the line is thin enough to be worth packing for. Either end packs once the other has.
 	Pack bool
+	// PackedInBytes and PackedOutBytes bound the packed frames that each direction remembers. A peer that
+	// sends more than PackedInBytes allows closes the link. With 0, nothing is packed that way.
+	PackedInBytes, PackedOutBytes int
 	// Watch, if set, hears what becomes of each frame that is posted. It is called
 	// under the link's lock.
 	Watch func(frame []byte, fate outbox.Fate)

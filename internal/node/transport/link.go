@@ -26,7 +26,7 @@ const (
 	// the frame, or what is left of it.
 	firstChunk = 0x10
 	nextChunk  = 0x20
-	// With this added, a length (2 bytes) and that many bytes of pieces take the chunk's place: see pack.go.
+	// With this added, a length (2 bytes) and that many bytes of pieces take the chunk's place: see pack.go and history.go.
 	packed = 0x40
 	// These have no content. Their number is the low 32 bits of how many bytes of
 	// chunks have been received. An ask also wants an acknowledgement at once.

@@ -5,60 +5,51 @@ import (
 	"math/bits"
 )
 
-// Most of a report repeats the one before it. So a chunk may travel packed: as
-// pieces that each give some new bytes, and then copy some that the link has carried lately. A piece is
+// Most of a report repeats one before it. So a chunk may travel packed: as
+// pieces that each give some new bytes, and then copy some from the frame's history. A piece is
 //
 //	the count of new bytes (varint), those bytes, and unless the chunk is then complete,
 //	twice the count to copy, plus 1 if a distance follows (varint), how far back the copy begins (varint)
 //
-// A piece without a distance has that of the one before. This is LZ77 with a state small enough for thousands of links:
+// A piece without a distance has that of the frame's last piece. This is LZ77, a chunk at a time:
 // see journal/decisions/packing.md.
 
 const (
-	historyBytes = 32 << 10
 	// Each copy pays for its piece, so no packed chunk is longer than maxPackedBytes.
-	leastCopy, leastRepeat = 7, 4
-	maxPackedBytes         = chunkBytes + 2
-	placeBits              = 13
-	notedEvery             = 5 // bytes of a copy, whose source will leave the history before it does
+	leastCopy, leastRepeat = 8, 4
+	maxPackedBytes         = maxLabelBytes + chunkBytes + 2
+	notedEvery             = 5 // bytes of the earlier frames
+	maxPlaceBits           = 19
 )
 
-// A history is the end of all that one direction of a link has packed. Both ends hold the same.
-type history []byte
-
-// makeRoom lets a chunk be appended in place.
-func (h *history) makeRoom() {
-	const mostBytes = historyBytes + 2*chunkBytes
-	switch {
-	case *h == nil:
-		*h = make([]byte, 0, mostBytes)
-	case len(*h)+chunkBytes > mostBytes:
-		*h = append((*h)[:0], (*h)[len(*h)-historyBytes:]...)
-	}
+// A packer is the sending end of one lane.
+type packer struct {
+	*history
+	places []uint32 // by the hash of leastCopy bytes, where in the history they last began
+	shift  int      // takes a hash to its place
 }
 
-// A packer is the sending end.
-type packer struct {
-	history history
-	count   uint16                 // the low bits of how many bytes it has packed
-	places  [1 << placeBits]uint16 // by the hash of leastCopy bytes, the count at which they last began
+// begin is for a history whose newest frame, of some length, has just been begun.
+func (p *packer) begin(h *history, length int) {
+	placeBits := min(bits.Len(uint((len(h.bytes)+length)/notedEvery)), maxPlaceBits)
+	p.history, p.places, p.shift = h, append(p.places[:0], make([]uint32, 1<<placeBits)...), 64-placeBits
+	for at := 0; at+8 <= len(h.bytes); at += notedEvery {
+		p.note(wordAt(h.bytes, at), at)
+	}
 }
 
 // pack appends a chunk's pieces to dst.
 func (p *packer) pack(dst, chunk []byte) []byte {
-	p.history.makeRoom()
-	done := len(p.history)
-	all, base := append(p.history, chunk...), p.count-uint16(done)
-	p.history, p.count = all, p.count+uint16(len(chunk))
-	last := 0
+	done := len(p.bytes)
+	p.bytes = append(p.bytes, chunk...)
+	all := p.bytes
 	for at := done; at+8 <= len(all); {
 		word := wordAt(all, at)
-		distance := p.note(word, base+uint16(at))
-		length := 0
-		if distance > 0 && distance <= at && (word^wordAt(all, at-distance))<<(64-8*leastCopy) == 0 {
+		distance, length := p.note(word, at), 0
+		if distance > 0 && word == wordAt(all, at-distance) {
 			length = alike(all, at, distance)
 		}
-		if last > 0 && (word^wordAt(all, at-last))<<(64-8*leastRepeat) == 0 {
+		if last := p.distance; last > 0 && (word^wordAt(all, at-last))<<(64-8*leastRepeat) == 0 {
 			if repeated := alike(all, at, last); repeated+leastCopy-leastRepeat >= length {
 				length, distance = repeated, last
 			}
@@ -71,21 +62,17 @@ func (p *packer) pack(dst, chunk []byte) []byte {
 		for from > done && from > distance && all[from-1] == all[from-1-distance] {
 			from--
 		}
-		dst = appendCopy(appendNew(dst, all[done:from]), at+length-from, distance, last)
-		done, last = at+length, distance
-		for at += notedEvery; at+8 <= done; at += notedEvery {
-			p.note(wordAt(all, at), base+uint16(at))
-		}
-		at = done
+		dst = appendCopy(appendNew(dst, all[done:from]), at+length-from, distance, p.distance)
+		at, done, p.distance = at+length, at+length, distance
 	}
 	return appendNew(dst, all[done:])
 }
 
 // note remembers where a word begins, and returns how far back it may have begun before.
-func (p *packer) note(word uint64, count uint16) (distance int) {
+func (p *packer) note(word uint64, at int) (distance int) {
 	const scatter = 0x9e3779b97f4a7c15
-	place := &p.places[(word<<(64-8*leastCopy))*scatter>>(64-placeBits)]
-	distance, *place = int(count-*place), count
+	place := &p.places[word*scatter>>p.shift]
+	distance, *place = at-int(*place), uint32(at)
 	return distance
 }
 
@@ -115,8 +102,7 @@ func appendCopy(dst []byte, length, distance, last int) []byte {
 
 // unpack reports whether some pieces make exactly a chunk, which it fills.
 func (h *history) unpack(chunk, pieces []byte) bool {
-	h.makeRoom()
-	all, end, distance := *h, len(*h)+len(chunk), 0
+	all, end, distance := h.bytes, len(h.bytes)+len(chunk), h.distance
 	number := func(most int) (int, bool) {
 		n, size := binary.Uvarint(pieces)
 		pieces = pieces[max(size, 0):]
@@ -142,7 +128,7 @@ func (h *history) unpack(chunk, pieces []byte) bool {
 			all = append(all, all[from:min(len(all), from+until-len(all))]...)
 		}
 	}
-	copy(chunk, all[len(*h):])
-	*h = all
+	copy(chunk, all[len(h.bytes):])
+	h.bytes, h.distance = all, distance
 	return len(pieces) == 0
 }

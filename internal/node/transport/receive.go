@@ -19,8 +19,9 @@ type reader struct {
 	deadline      time.Time
 	header        [headerBytes]byte
 	lanes         [outbox.Lanes]partial
-	history       history
-	pieces        []byte // of the last packed chunk
+	memory        memory
+	histories     [outbox.Lanes]*history // of each lane's frame, or nil if that is not packed
+	pieces        []byte                 // of the last packed chunk
 }
 
 // A partial is a frame whose chunks are still arriving.
@@ -61,7 +62,7 @@ func (l *Link) readRecord() ([]byte, error) {
 	case lane >= outbox.Lanes:
 	case kind == firstChunk:
 		// Lanes must not multiply what a peer can make this end hold.
-		r.lanes[lane] = partial{}
+		r.lanes[lane], r.histories[lane] = partial{}, nil
 		limit, unfinished := int64(l.limits.MaxFrameBytes), int64(number)
 		for _, p := range r.lanes {
 			unfinished += int64(p.length)
@@ -176,7 +177,11 @@ func (l *Link) acknowledged(low uint32, asked bool) error {
 // fillChunk reads the content of the record whose header has just been read. Every limit counts it as unpacked.
 func (l *Link) fillChunk(chunk []byte) error {
 	r := &l.reader
-	if r.header[0]&packed == 0 {
+	lane, isPacked := outbox.Lane(r.header[0]&0x0f), r.header[0]&packed != 0
+	if r.header[0]&nextChunk != 0 && isPacked != (r.histories[lane] != nil) {
+		return ErrMalformed
+	}
+	if !isPacked {
 		return l.fill(chunk)
 	}
 	if !l.unpacked.Swap(true) {
@@ -192,7 +197,15 @@ func (l *Link) fillChunk(chunk []byte) error {
 	if err := l.fill(r.pieces[:length]); err != nil {
 		return err
 	}
-	if !r.history.unpack(chunk, r.pieces[:length]) {
+	pieces := r.pieces[:length]
+	if r.histories[lane] == nil {
+		label, rest, ok := cutLabel(pieces)
+		if !ok {
+			return ErrMalformed
+		}
+		r.histories[lane], pieces = r.memory.begin(lane, label, r.lanes[lane].length, l.limits.PackedInBytes), rest
+	}
+	if r.histories[lane] == nil || !r.histories[lane].unpack(chunk, pieces) {
 		return ErrMalformed
 	}
 	throttle(l.life, &r.bytes, max(len(chunk)-length, 0))

@@ -17,9 +17,10 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A writer is what belongs to the goroutine that is writing.
 type writer struct {
-	batchBytes     int     // how much it takes from the outbox for one write
-	uncheckedBytes int     // written since it last saw that the kernel had room
-	packer         *packer // nil until it is needed
+	batchBytes     int // how much it takes from the outbox for one write
+	uncheckedBytes int // written since it last saw that the kernel had room
+	memory         memory
+	packers        [outbox.Lanes]packer // one has no history unless its lane's frame is packed
 }
 
 // Post queues a frame and never blocks. Frames that are queued together share a
@@ -145,11 +146,12 @@ func (l *Link) nextBatch(batch []byte) []byte {
 		batch = appendHeader(batch, acknowledgement, uint32(received))
 	}
 	needed := l.owed != 0
-	for len(batch) < l.writer.batchBytes {
+	for taken := 0; len(batch) < l.writer.batchBytes && taken < maxBatchBytes; { // the lock is held while it packs
 		c, ok := l.nextChunk()
 		if !ok {
 			break
 		}
+		taken += c.Bytes()
 		before := len(batch)
 		batch, needed = l.appendChunk(batch, c), true
 		l.tracer.wrote(c, len(batch)-before)
@@ -167,28 +169,38 @@ func (l *Link) nextBatch(batch []byte) []byte {
 
 func (l *Link) appendChunk(batch []byte, c outbox.Chunk) []byte {
 	kind, number, content := byte(nextChunk), 0, c.Frame[c.From:c.To]
+	p, labelled := &l.writer.packers[c.Lane], []byte(nil)
 	if c.From == 0 {
-		kind, number = firstChunk, len(c.Frame)
+		kind, number, labelled = firstChunk, len(c.Frame), l.beginPacking(p, c)
 	}
-	if !l.packs(c) {
+	if p.history == nil {
 		return append(appendHeader(batch, kind|byte(c.Lane), uint32(number)), content...)
-	}
-	if l.writer.packer == nil {
-		l.writer.packer = new(packer)
 	}
 	batch = append(appendHeader(batch, packed|kind|byte(c.Lane), uint32(number)), 0, 0)
 	start := len(batch)
-	batch = l.writer.packer.pack(batch, content)
+	batch = p.pack(append(batch, labelled...), content)
 	binary.BigEndian.PutUint16(batch[start-2:], uint16(len(batch)-start))
 	if c.Lane != outbox.Urgent {
-		l.limits.Uplink.Refund(len(content) - len(batch[start-2:]))
+		l.credit += len(content) - len(batch[start-2:])
 	}
 	return batch
 }
 
-// packs reports whether a chunk is packed. A visit may be with an old program.
-func (l *Link) packs(c outbox.Chunk) bool {
-	if !c.Pack || l.visit {
+// beginPacking decides whether a frame is packed, and if so returns its label.
+func (l *Link) beginPacking(p *packer, first outbox.Chunk) []byte {
+	w, length, most := &l.writer, len(first.Frame), l.limits.PackedOutBytes
+	p.history = nil
+	label, fits := w.memory.label(first.Lane, first.Series, length, most)
+	if !fits || !l.packs(first) {
+		return nil
+	}
+	p.begin(w.memory.begin(first.Lane, label, length, most), length)
+	return label.append(nil)
+}
+
+// packs reports whether a frame is worth packing, and may be. A visit may be with an old program.
+func (l *Link) packs(first outbox.Chunk) bool {
+	if first.Series == (outbox.Series{}) || l.visit {
 		return false
 	}
 	return l.limits.Pack || l.unpacked.Load()

@@ -78,7 +78,7 @@ type Traffic struct {
 	Messages, Bytes, Links int64
 }
 
-var linkLimits = transport.Limits{MaxFrameBytes: limits.MaxFrameBytes, MaxQueueBytes: maxHeldBytes}
+var linkLimits = transport.Limits{MaxFrameBytes: limits.MaxFrameBytes, MaxQueueBytes: maxHeldBytes, PackedInBytes: limits.PackedFromReplicaBytes}
 
 // A Proxy carries the links that are dialled at its fronts.
 type Proxy struct {
