@@ -106,6 +106,9 @@ func printRerun(out io.Writer, r *rerun.Report) {
 	if d.LinkMW.Size > 0 {
 		gap("link", d.LinkMW, "MW", "link")
 	}
+	if d.EnergyMWh.Size > 0 {
+		gap("energy", d.EnergyMWh, "MWh", "generator")
+	}
 	if d.AwardMW.Size+d.UnitPrice.Size > 0 {
 		gap("award", d.AwardMW, "MW", "generator")
 		gap("unit price", d.UnitPrice, "$/MWh", "generator")

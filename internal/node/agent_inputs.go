@@ -147,9 +147,13 @@ func (n *agentNode) notePassed(s agent.Status) {
 		p = n.machine.Pool()
 	}
 	var saved inputs.Saved
+	var stored []int
 	if covered(s.Decision) != 0 {
 		part := s.Decision.Part
 		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
+		for _, e := range part.Outputs.Energies {
+			stored = append(stored, e.Gen)
+		}
 		if roster, err := s.Decision.Dispatch().Roster(p); err == nil {
 			saved.Version, saved.Offers = roster.Version, roster.Settings.Offers
 		}
@@ -160,6 +164,7 @@ func (n *agentNode) notePassed(s agent.Status) {
 		}
 	}
 	n.inputs.NoteLeaving(p.Newest().Member(n.self) == nil)
+	n.inputs.NoteEnergies(stored)
 	n.inputs.Passed(s.Committed, saved)
 }
 

@@ -1,6 +1,7 @@
 package rerun
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -35,6 +36,8 @@ type Difference struct {
 	ImportMW   Gap `json:"import_mw"`
 	LinkMW     Gap `json:"link_mw,omitzero"`
 	AwardMW    Gap `json:"award_mw,omitzero"`
+	// EnergyMWh is of a store's energy. The rerun has that from its reading, or else from the dispatch before.
+	EnergyMWh Gap `json:"energy_mwh,omitzero"`
 	// UnitPrice is of a unit's own price, or that of one of its awards.
 	UnitPrice Gap `json:"unit_price,omitzero"`
 	// SettlementPerH follows from those, so Same does not go by it.
@@ -43,11 +46,13 @@ type Difference struct {
 
 // FromSaved compares a solution with the dispatch that the pool saved.
 func (s *Solution) FromSaved() (d Difference) {
+	var none float64
 	for i := range s.Parts {
 		ours, theirs := &s.Parts[i], &s.saved.Parts[i]
 		setMW := ours.Outputs.SetPointsMW()
 		for _, g := range theirs.Outputs.Gens {
 			d.OutputMW.note(g.MW, setMW[g.Gen], g.Gen)
+			d.EnergyMWh.note(*cmp.Or(theirs.Outputs.Energy(g.Gen), &none), *cmp.Or(ours.Outputs.Energy(g.Gen), &none), g.Gen)
 		}
 		oursMW, theirsMW := shortagesMW(ours), shortagesMW(theirs)
 		for _, p := range theirs.Outputs.Prices {
@@ -64,7 +69,7 @@ func (s *Solution) FromSaved() (d Difference) {
 		s.compareUnits(&d, ours, theirs)
 		d.SettlementPerH.note(ours.Exchanges.SettlementPerH(), theirs.Exchanges.SettlementPerH(), ours.Region)
 	}
-	mostMW := max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size, d.LinkMW.Size, d.AwardMW.Size)
+	mostMW := max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size, d.LinkMW.Size, d.AwardMW.Size, d.EnergyMWh.Size)
 	d.Same = mostMW <= sameMW && max(d.Price.Size, d.UnitPrice.Size) <= samePrice
 	return d
 }

@@ -20,7 +20,7 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 		then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
 	}
 	left := c.asLeft(*part)
-	data := c.under(then, bid)
+	data := c.under(then, part.Outputs.Offered(bid, then.Settings.StoreRules()))
 	data.Date(part.Covered)
 	data = data.Ruled(grid.Terms{Interchange: left.Outputs.Ruled})
 	standIn, err := standInOf(c.roster, data, &left, c.lastBid[bid.ID])

@@ -21,6 +21,7 @@ import (
 	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/storage"
 
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -33,6 +34,7 @@ type Case struct {
 	roster   *pool.Roster
 	saved    *signed.Outcome
 	startsMW map[int]float64
+	stores   map[int]storage.Signed   // by generator, as the dispatch before has them
 	data     []*grid.Region           // by index, before the market's rules; an undispatched region has only its number
 	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that asLeft puts back
 	heldIn   map[int][]*dispatch.Head // by held region: a dispatch under the terms of its last bid, and one under each roster since
@@ -55,6 +57,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
 	c := &Case{pool: p, roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
+	c.stores = map[int]storage.Signed{}
 	c.lastBid, c.heldIn = map[int]*signed.Outcome{}, map[int][]*dispatch.Head{}
 	if previous != nil {
 		for _, m := range roster.Agents {
@@ -62,6 +65,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		}
 		for i := range previous.Parts {
 			maps.Copy(c.startsMW, previous.Parts[i].SetPointsMW())
+			previous.Parts[i].Outputs.NoteStores(c.stores, previous.Parts[i].Covered)
 		}
 	}
 	for _, b := range bids {
@@ -141,7 +145,7 @@ func hadOtherTerms(p *pool.Pool, r *pool.Roster, region int) bool {
 	return false
 }
 
-// Corrected returns the case with changes to one region's bid. All else stays, its telemetry too unless that list is empty.
+// Corrected returns the case with changes to one region's bid. All else stays, its telemetry and its energy too unless that list is empty.
 func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs, error)) (*Case, error) {
 	i, member := c.roster.Index(region)
 	if !member || !c.saved.Head.Covers(region) {
@@ -150,7 +154,7 @@ func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs
 	in, err := changes(c.data[i])
 	if err == nil {
 		settings := c.roster.Settings
-		terms := inputs.Terms{Region: c.data[i], Offers: settings.Offers, Reserves: settings.Market.ReserveRules}
+		terms := inputs.Terms{Region: c.data[i], Offers: settings.Offers, Reserves: settings.Market.ReserveRules, NoStores: settings.StoreRules().Check()}
 		err = cmp.Or(refuseEmptyLists(in), inputs.CheckCorrection(terms, c.saved.Last(), in))
 	}
 	if err != nil {
@@ -158,6 +162,9 @@ func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs
 	}
 	if in.Telemetry == nil || len(in.Telemetry) > 0 {
 		in.Telemetry = slices.Concat(c.data[i].Restated().Telemetry, in.Telemetry)
+	}
+	if in.Energy == nil || len(in.Energy) > 0 {
+		in.Energy = slices.Concat(c.data[i].Restated().Energy, in.Energy)
 	}
 	next := *c
 	next.data = slices.Clone(c.data)
@@ -171,7 +178,7 @@ func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs
 // refuseEmptyLists is for lists that carry over. At an agent an empty one takes back what was given for the interval,
 // but a bid does not say what that was.
 func refuseEmptyLists(in grid.Inputs) error {
-	in.Telemetry = nil
+	in.Telemetry, in.Energy = nil, nil
 	for field, list := range reflect.ValueOf(in).Fields() {
 		if !list.IsNil() && list.Len() == 0 {
 			return fmt.Errorf("an empty list of %s takes nothing back in a correction: give the true figures", strings.ToLower(field.Name))
@@ -193,7 +200,8 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 	opts := solve.Options{Method: settings.Optimiser(), Interval: head.Interval, Absent: map[int]*model.StandIn{}, Progress: progress}
 	data := make([]*grid.Region, len(c.data))
 	for i, bid := range c.data {
-		data[i] = c.under(c.roster, bid)
+		offered, _ := storage.Offer(bid, settings.StoreRules(), head.Interval, c.stores) // a store with a fault was idle at its agent too
+		data[i] = c.under(c.roster, offered)
 		data[i].Date(head.Interval)
 		if head.Covers(bid.ID) {
 			continue

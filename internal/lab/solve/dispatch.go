@@ -45,6 +45,7 @@ type Region struct {
 	Region                int     `json:"region"`
 	SettlementPerH        float64 `json:"settlement"`
 	ReserveSettlementPerH float64 `json:"reserve_settlement,omitempty"`
+	AdderPerH             float64 `json:"adder_cost,omitempty"`
 }
 
 // A Generator is what one generator produces.
@@ -52,6 +53,7 @@ type Generator struct {
 	Gen int      `json:"gen"`
 	MW  float64  `json:"mw"`
 	LMP *float64 `json:"lmp,omitempty"`
+	MWh *float64 `json:"mwh,omitempty"`
 }
 
 // A Bus is the price at one bus, in $/MWh.
@@ -106,7 +108,7 @@ func NewDispatch(interval int, previous string, m grid.Market, results []*model.
 		d.addSums(&listing)
 		cleared = r.Boundary.Requirements() // which all regions share
 		d.Regions = append(d.Regions, Region{r.Boundary.Region, r.Boundary.Exchanges(boundaries, present, m.Penalties).SettlementPerH(),
-			cleared.SettlementPerH(m.ReserveRules, &r.Outputs)})
+			cleared.SettlementPerH(m.ReserveRules, &r.Outputs), r.Outputs.AdderPerH})
 		parts = append(parts, dispatch.Part{Region: r.Boundary.Region, Outputs: r.Outputs, Overloads: overloads, Listing: listing})
 	}
 	d.Reserves, d.Losses = document.NewReserves(m.ReserveRules, cleared, parts), document.Losses(parts)
@@ -128,7 +130,7 @@ func NewDispatch(interval int, previous string, m grid.Market, results []*model.
 func (d *Dispatch) add(o *model.Outputs) {
 	d.LoadMW += o.LoadMW
 	for _, g := range o.Gens {
-		d.Generators = append(d.Generators, Generator{g.Gen, g.MW, o.OwnPrice(g.Gen)})
+		d.Generators = append(d.Generators, Generator{g.Gen, g.MW, o.OwnPrice(g.Gen), o.Energy(g.Gen)})
 	}
 	part := dispatch.Part{Outputs: *o}
 	for _, p := range o.Prices {

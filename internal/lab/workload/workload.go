@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
+	"tieline.dev/tieline/internal/power/storage"
 )
 
 const caseFile, scenarioFile = "case.m", "scenario.json"
@@ -105,6 +106,9 @@ func Load(path string, opts Options) (*Workload, error) {
 	}
 	if err := w.Schedule.CheckReserves(w.Market.ReserveRules, isMember); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := (storage.Rules{Market: w.Market}).Check(); err != nil && w.Schedule.MentionsStores() {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(path, marketFile), err)
 	}
 	if err := w.readScenario(path, opts); err != nil {
 		return nil, err

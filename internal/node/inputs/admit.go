@@ -18,6 +18,11 @@ func (s *Store) admit(interval uint64, stated grid.Inputs, next *contents) error
 			return err
 		}
 	}
+	if changed := lists.Differing(was.Packed, is.Packed); touchesStores(&changed) {
+		if err := s.checkStores(next); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(s.checkProducts(interval, was.Inputs, stated), s.checkPutCosts(interval, stated, next.given)); err != nil {
 		return err
 	}

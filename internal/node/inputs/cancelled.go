@@ -40,7 +40,7 @@ func (s *Store) CancelledBy(f Files) (c Cancellation) {
 				c.Plan = e.String()
 				return c
 			}
-		case name != "telemetry" && offered[e.Topic] < e.Interval:
+		case !lists.IsMeasured(name) && offered[e.Topic] < e.Interval:
 			c.InForce = e.String()
 		}
 	}
@@ -96,7 +96,7 @@ func (s *Store) noteCalledOff(next *contents, f Files) {
 	for i, l := range lists.All {
 		source, offered := f.Sources[l.Name]
 		switch held := s.sources[l.Name]; {
-		case !offered || l.Name == "telemetry":
+		case !offered || lists.IsMeasured(l.Name):
 			continue
 		case !s.sources[l.Name].Written.IsZero(): // it is known to be no backup
 			continue

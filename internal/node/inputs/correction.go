@@ -13,6 +13,9 @@ func CheckCorrection(terms Terms, interval uint64, changes grid.Inputs) error {
 	if err := checkChanges(terms.Region, changes); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if err := checkCorrectedStores(terms, changes); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
 	s := &Store{outlook: &Outlook{Present: terms}} // which needs no other inputs, since the bid has them all
 	return cmp.Or(s.checkProducts(interval, grid.Inputs{}, changes), s.checkCosts(new(schedule.Schedule), interval, changes))
 }

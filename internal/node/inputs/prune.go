@@ -36,12 +36,13 @@ func (s *Store) prune() bool {
 
 // dropOverruled drops the changes that later ones, up to interval by, have overruled. So
 // the past holds at most one change to each load, limit, cost, ramp rate, branch and rating,
-// and no telemetry.
+// and no telemetry or reading.
 func dropOverruled(all map[uint64]given, by uint64) {
 	var buses, limits, costs, statuses, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
 	var linkFields [4]idSet
 	var reserveSizes, reservePrices [grid.MaxProducts + 1]idSet
-	var obligations, points idSet
+	var obligations, points, worths idSet
+	var storeFields [4]idSet
 	newest, dated := true, false
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if n > by {
@@ -77,6 +78,13 @@ func dropOverruled(all map[uint64]given, by uint64) {
 			Links: latest(g.Links, func(s grid.LinkSetting) (counts bool) {
 				for field, sets := range []bool{s.InService != nil, s.MinMW != nil, s.MaxMW != nil, s.Ramp != nil} {
 					counts = sets && linkFields[field].add(s.Link) || counts
+				}
+				return counts
+			}),
+			Worth: latest(g.Worth, func(w grid.Worth) bool { return worths.add(w.Gen) }),
+			Stores: latest(g.Stores, func(s grid.StoreSetting) (counts bool) {
+				for field, figure := range []*float64{s.MinMWh, s.MaxMWh, s.Charge, s.Discharge} {
+					counts = figure != nil && storeFields[field].add(s.Gen) || counts
 				}
 				return counts
 			}),

@@ -51,7 +51,7 @@ func (s *Store) uncounted(held *schedule.Schedule, p period) (all []string) {
 			if !of.IsIn(r) || n >= from || s.past() >= from+noticeIntervals {
 				continue
 			}
-			if f.Name != "telemetry" || n >= uint64(p.first) {
+			if f.Name != "telemetry" && f.Name != "reading" || n >= uint64(p.first) {
 				all = append(all, fmt.Sprintf("the %s of interval %d for %s is from before a change of owner or meaning, "+
 					"and does not count; give it again for interval %d or later if it still holds",
 					f.Name, n, of.LabelIn(r), max(from, uint64(p.first))))
@@ -95,7 +95,8 @@ func checkRetired(r *grid.Region, changes grid.Inputs) error {
 	return cmp.Or(
 		validateEach(retired.Loads), validateEach(retired.Offers), validateEach(retired.Curves),
 		validateEach(retired.Ramps), validateEach(retired.Telemetry), validateEach(retired.Ratings),
-		validateEach(retired.Links), validateEach(retired.Reserves), validateEach(retired.Flows))
+		validateEach(retired.Links), validateEach(retired.Reserves), validateEach(retired.Flows),
+		validateEach(retired.Stores), validateEach(retired.Energy), validateEach(retired.Worth))
 }
 
 func validateEach[T interface{ Validate() error }](entries []T) (err error) {

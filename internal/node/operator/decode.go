@@ -130,6 +130,8 @@ func (e *entry) read(name string, fields []string) {
 	switch {
 	case !slices.Contains(fields, name):
 		e.d.fail("%s has the unknown field %.40q, and may have only %s", e.what, name, strings.Join(fields, ", "))
+	case name == "points" && strings.HasPrefix(e.what, "worth["):
+		e.values[name] = entries(e.d, e.what+".points", grid.MaxStorePoints, []string{"mwh", "price"}, (*entry).worthPoint)
 	case name == "points":
 		e.values[name] = entries(e.d, e.what+".points", grid.MaxCurvePoints, []string{"mw", "price"}, (*entry).point)
 	default:

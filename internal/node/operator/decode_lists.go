@@ -37,6 +37,12 @@ func (d *decoder) list(name string, in *grid.Inputs) {
 		in.Obligations = entries(d, name, limit, []string{"region", "zone", "product", "mw"}, (*entry).obligation)
 	case "flows":
 		in.Flows = entries(d, name, limit, []string{"branch", "mw"}, (*entry).flow)
+	case "stores":
+		in.Stores = entries(d, name, limit, []string{"gen", "min_mwh", "max_mwh", "charge", "discharge"}, (*entry).store)
+	case "energy":
+		in.Energy = entries(d, name, limit, []string{"gen", "mwh"}, (*entry).reading)
+	case "worth":
+		in.Worth = entries(d, name, limit, []string{"gen", "points"}, (*entry).worth)
 	default:
 		d.fail("the body has the unknown field %.40q; a list's name is in small letters, such as \"loads\"", name)
 	}
@@ -107,6 +113,22 @@ func (e *entry) obligation() grid.ObligationSetting {
 }
 
 func (e *entry) flow() grid.Flow { return grid.Flow{Branch: e.branch(), MW: e.number("mw")} }
+
+func (e *entry) store() grid.StoreSetting {
+	e.needs("min_mwh", "max_mwh", "charge", "discharge")
+	return grid.StoreSetting{Gen: e.gen(), MinMWh: optional(e, "min_mwh", e.number), MaxMWh: optional(e, "max_mwh", e.number),
+		Charge: optional(e, "charge", e.number), Discharge: optional(e, "discharge", e.number)}
+}
+
+func (e *entry) reading() grid.Reading { return grid.Reading{Gen: e.gen(), MWh: e.number("mwh")} }
+
+func (e *entry) worth() grid.Worth {
+	return grid.Worth{Gen: e.gen(), Points: field[[]grid.WorthPoint](e, "points", "a list")}
+}
+
+func (e *entry) worthPoint() grid.WorthPoint {
+	return grid.WorthPoint{MWh: e.number("mwh"), Price: e.number("price")}
+}
 
 func (e *entry) linkSetting() grid.LinkSetting {
 	e.needs("status", "min_mw", "max_mw", "ramp")

@@ -37,7 +37,7 @@ func (l OfferLimits) Check(g *Gen) error {
 	if g.Unpriced || g.Equivalent {
 		return nil
 	}
-	first, last := g.pointAt(g.MinMW), g.pointAt(g.MaxMW)
+	first, last := g.PointAt(g.MinMW), g.PointAt(g.MaxMW)
 	// A polynomial that ends exactly at a limit in decimals may pass it by the last digits of its terms.
 	const lastDigits = 1e-15
 	rounding := lastDigits * (math.Abs(g.C1) + max(math.Abs(first.Price), math.Abs(last.Price)))
@@ -65,20 +65,20 @@ func (l OfferLimits) CheckReserve(o ReserveOffer) error {
 	return nil
 }
 
-// pointAt is the polynomial's price at some output. The conversion keeps its bits the same on every processor.
-func (g *Gen) pointAt(mw float64) Point { return Point{mw, g.C1 + float64(2*g.C2*mw)} }
+// PointAt is the polynomial's price at some output. The conversion keeps its bits the same on every processor.
+func (g *Gen) PointAt(mw float64) Point { return Point{mw, g.C1 + float64(2*g.C2*mw)} }
 
 // Clamp returns a generator's offer with each price that is beyond a limit moved to that limit.
 // The longest curve may then end where it reaches the cap, so the caller must keep the limits of an Unrated generator.
 func (l OfferLimits) Clamp(g *Gen) (clamped Curve) {
 	curve := g.Curve
 	if len(curve) == 0 {
-		curve = Curve{g.pointAt(min(g.MinMW, 0)), g.pointAt(g.MaxMW)} // a cost is counted from 0 MW
+		curve = Curve{g.PointAt(min(g.MinMW, 0)), g.PointAt(g.MaxMW)} // a cost is counted from 0 MW
 	}
 	for i, p := range curve {
 		for _, limit := range []float64{l.low(), l.high()} {
 			if i > 0 && curve[i-1].Price < limit && limit < p.Price {
-				clamped = append(clamped, crossing(curve[i-1], p, limit))
+				clamped = append(clamped, curve[i-1].Toward(p, limit))
 			}
 		}
 		if l.low() <= p.Price && p.Price <= l.high() {
@@ -92,8 +92,8 @@ func (l OfferLimits) Clamp(g *Gen) (clamped Curve) {
 	return clamped[:min(len(clamped), MaxCurvePoints)]
 }
 
-// crossing is the point between two others that has a price.
-func crossing(from, to Point, price float64) Point {
+// Toward is the point on the way to another that has a price.
+func (from Point) Toward(to Point, price float64) Point {
 	share := (price - from.Price) / (to.Price - from.Price)
 	return Point{min(from.MW+float64(share*(to.MW-from.MW)), to.MW), price}
 }
@@ -102,7 +102,7 @@ func crossing(from, to Point, price float64) Point {
 func (l OfferLimits) Format3Clamp(g Gen) Curve {
 	exact := Gen{Unpriced: g.Unpriced, Curve: g.Curve}
 	if len(g.Curve) == 0 {
-		exact.Curve = Curve{g.pointAt(g.MinMW), g.pointAt(g.MaxMW)}
+		exact.Curve = Curve{g.PointAt(g.MinMW), g.PointAt(g.MaxMW)}
 	}
 	if l.Check(&exact) == nil {
 		return nil

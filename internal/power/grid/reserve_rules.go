@@ -40,6 +40,8 @@ type Product struct {
 	Name      string  `json:"name,omitempty"`
 	Direction string  `json:"direction"`
 	Minutes   float64 `json:"minutes,omitempty"` // in which it must be delivered; 0 means any time
+	// HoldMinutes is for how long a store must be able to keep up an award; 0 asks nothing of it.
+	HoldMinutes float64 `json:"hold_minutes,omitempty"`
 	// CountsToward are the other products whose requirements its awards also meet.
 	CountsToward []int `json:"counts_toward,omitempty"`
 	// Shortfall is the demand curve. Without one, the product's requirements are hard.
@@ -85,7 +87,7 @@ func (p Product) ShortfallPerH(shortMW, requiredMW float64) (perH float64) {
 
 // Equal reports whether two products are the same in every figure.
 func (p Product) Equal(q Product) bool {
-	return p.Name == q.Name && p.Direction == q.Direction && p.Minutes == q.Minutes &&
+	return p.Name == q.Name && p.Direction == q.Direction && p.Minutes == q.Minutes && p.HoldMinutes == q.HoldMinutes &&
 		slices.Equal(p.CountsToward, q.CountsToward) && slices.Equal(p.Shortfall, q.Shortfall)
 }
 
@@ -220,6 +222,8 @@ func (r ReserveRules) checkProduct(p Product) error {
 		return fmt.Errorf("its direction is %.40q, but must be %q or %q", p.Direction, Up, Down)
 	case math.Signbit(p.Minutes) || !(p.Minutes <= 24*60):
 		return fmt.Errorf("its minutes are %g, but must be above 0 and at most a day, or be left out", p.Minutes)
+	case math.Signbit(p.HoldMinutes) || !(p.HoldMinutes <= 24*60):
+		return fmt.Errorf("its hold_minutes are %g, but must be above 0 and at most a day, or be left out", p.HoldMinutes)
 	case len(p.CountsToward) > MaxProducts:
 		return fmt.Errorf("it may count toward at most %d products", MaxProducts)
 	}

@@ -70,7 +70,7 @@ func (list Awards) Validate() error {
 // validateReserves takes outputs whose generators are in order.
 func (o *Outputs) validateReserves() error {
 	for _, a := range o.Awards {
-		if _, listed := slices.BinarySearchFunc(o.Gens, a.Gen, func(g Output, id int) int { return cmp.Compare(g.Gen, id) }); !listed {
+		if _, listed := o.output(a.Gen); !listed {
 			return errors.New("an award is not for one of the region's generators")
 		}
 	}
@@ -128,6 +128,7 @@ func CodeReserveRules(c *wire.Coder, r *grid.ReserveRules) {
 		c.String(&p.Name, grid.MaxProductName)
 		c.String(&p.Direction, len(grid.Down))
 		c.Float(&p.Minutes)
+		codeUnlessZero(c, grid.MaxProducts, func() bool { return p.HoldMinutes == 0 }, func() { c.Float(&p.HoldMinutes) })
 		wire.Each(c, &p.CountsToward, grid.MaxProducts, wire.Uint[int])
 		wire.Each(c, &p.Shortfall, grid.MaxShortfallSteps, func(c *wire.Coder, s *grid.ShortfallStep) {
 			c.Float(&s.Share)

@@ -37,6 +37,7 @@ func (s *Schedule) dropGenBefore(gen int, first uint64) {
 	s.costs.dropBefore(gen, first)
 	s.ramps.dropBefore(gen, first)
 	s.telemetry.dropBefore(gen, first)
+	s.stores.dropBefore(gen, first)
 	for product := 1; product <= grid.MaxProducts; product++ {
 		s.reserves.offers.dropBefore(offerKey(gen, product), first)
 	}
@@ -164,6 +165,7 @@ func (s *Schedule) Newest(by int) map[Figure]int {
 	maps.Insert(all, s.reserves.offers[0].newestOfEach(by, ofReserve("offer of reserve")))
 	maps.Insert(all, s.reserves.offers[1].newestOfEach(by, ofReserve("price of reserve")))
 	maps.Insert(all, s.reserves.obligations.newestOfEach(by, ofObligation))
+	s.stores.noteNewest(all, by, of)
 	return all
 }
 

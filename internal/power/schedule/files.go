@@ -21,6 +21,9 @@ var (
 	obligationsCSV = csvfile.Format{Name: "obligations.csv", Header: "interval,region,zone,product,mw", Whole: 4, FromZero: "zone"}
 	flowsCSV       = csvfile.Format{Name: "flows.csv", Header: "interval,branch,mw", Whole: 2}
 	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
+	storesCSV      = csvfile.Format{Name: "stores.csv", Header: "interval,gen,min_mwh,max_mwh,charge,discharge", Whole: 2, Sparse: true}
+	energyCSV      = csvfile.Format{Name: "energy.csv", Header: "interval,gen,mwh", Whole: 2}
+	worthCSV       = csvfile.Format{Name: "worth.csv", Header: "interval,gen,mwh,price", Whole: 2, Repeats: true}
 )
 
 // equipment is what a schedule may mention.

@@ -30,6 +30,9 @@ var formats = [...]struct {
 	{reservesCSV, (*reader).addReserve},
 	{obligationsCSV, (*reader).addObligation},
 	{flowsCSV, (*reader).addFlow},
+	{storesCSV, (*reader).addStore},
+	{energyCSV, (*reader).addReading},
+	{worthCSV, (*reader).addWorth},
 }
 
 // FileCount is how many Files there are.
@@ -71,11 +74,15 @@ func Read(dir string, c *grid.Case, outside []int) (*Schedule, error) {
 		e.outside[id] = true
 	}
 	read := func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) }
-	return (&reader{equipmentIn: func(int) *equipment { return e }}).read(read)
+	s, err := (&reader{equipmentIn: func(int) *equipment { return e }}).read(read)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.checkStores(c, read)
 }
 
 func (r *reader) read(files source) (*Schedule, error) {
-	r.Schedule, r.curves = new(Schedule), map[curveKey]grid.Curve{}
+	r.Schedule, r.curves, r.worths = new(Schedule), map[curveKey]grid.Curve{}, map[curveKey][]grid.WorthPoint{}
 	read := func(f csvfile.Format, add func([]float64) error) error {
 		about, named := strings.Split(f.Header, ",")[1], false
 		names := func(row []float64) *grid.Directory {
@@ -104,14 +111,18 @@ func (r *reader) read(files source) (*Schedule, error) {
 	for key, points := range r.curves {
 		r.Add(key.interval, grid.Inputs{Curves: []grid.OfferCurve{{Gen: key.gen, Points: points}}})
 	}
+	for key, points := range r.worths {
+		r.Add(key.interval, grid.Inputs{Worth: []grid.Worth{{Gen: key.gen, Points: points}}})
+	}
 	return r.Schedule, nil
 }
 
 type reader struct {
 	*Schedule
-	*equipment                         // of the row that is being read
-	curves     map[curveKey]grid.Curve // the points read so far
-	rows       map[int]*grid.Inputs    // nil unless they are wanted
+	*equipment                                // of the row that is being read
+	curves     map[curveKey]grid.Curve        // the points read so far
+	worths     map[curveKey][]grid.WorthPoint // likewise
+	rows       map[int]*grid.Inputs           // nil unless they are wanted
 
 	equipmentIn func(interval int) *equipment
 	bare        []BareRow

@@ -52,6 +52,7 @@ func (r *reader) readRows(files source) (Rows, error) {
 	rows := make(Rows, len(kept))
 	for _, n := range slices.Sorted(maps.Keys(kept)) {
 		slices.SortFunc(kept[n].Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
+		slices.SortFunc(kept[n].Worth, func(a, b grid.Worth) int { return a.Gen - b.Gen })
 		rows[n] = *kept[n]
 	}
 	return rows, nil
@@ -79,4 +80,7 @@ func (r *reader) Add(interval int, row grid.Inputs) {
 	in.Reserves = append(in.Reserves, row.Reserves...)
 	in.Obligations = append(in.Obligations, row.Obligations...)
 	in.Flows = append(in.Flows, row.Flows...)
+	in.Stores = append(in.Stores, row.Stores...)
+	in.Energy = append(in.Energy, row.Energy...)
+	in.Worth = append(in.Worth, row.Worth...)
 }

@@ -29,6 +29,7 @@ type Schedule struct {
 	links       linkSettings
 	reserves    reserves
 	flows       timeline[grid.Flow]
+	stores      stores
 
 	intervals []int // ascending
 }
@@ -44,6 +45,7 @@ type cost struct {
 func (s *Schedule) Add(interval int, in grid.Inputs) {
 	s.note(interval)
 	s.reserves.add(interval, in)
+	s.stores.add(interval, in)
 	for _, l := range in.Loads {
 		s.loads.add(l.Bus, interval, l)
 	}
@@ -106,19 +108,15 @@ func (s *Schedule) MeteredIntervals() []int {
 
 // Inputs returns all the changes to r up to and including an interval. They
 // are cumulative, so r.With gives that interval's data whatever came before. The telemetry
-// is that of this interval alone.
+// and the readings of energy are those of this interval alone.
 func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	var in grid.Inputs
 	for _, b := range r.Buses {
 		in.Loads = s.loads.appendInForce(in.Loads, b.ID, interval)
 	}
 	for _, g := range r.Gens {
-		if offer, given := s.offer(g.ID, 1, interval); given {
-			in.Offers = append(in.Offers, offer)
-		}
-		if cost := s.costs.newest(g.ID, interval).value; cost.curve != nil {
-			in.Curves = append(in.Curves, grid.OfferCurve{Gen: g.ID, Points: cost.curve})
-		}
+		s.appendOfferInForce(&in, g.ID, interval)
+		s.stores.appendInForce(&in, g.ID, interval)
 		in.Ramps = s.ramps.appendInForce(in.Ramps, g.ID, interval)
 		if t := s.telemetry.newest(g.ID, interval); t.interval > 0 && t.interval == interval {
 			in.Telemetry = append(in.Telemetry, t.value)
@@ -152,6 +150,16 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	return in
 }
 
+// appendOfferInForce gives some inputs a generator's limits, status and cost, as far as they have changed by an interval.
+func (s *Schedule) appendOfferInForce(in *grid.Inputs, gen, interval int) {
+	if offer, given := s.offer(gen, 1, interval); given {
+		in.Offers = append(in.Offers, offer)
+	}
+	if cost := s.costs.newest(gen, interval).value; cost.curve != nil {
+		in.Curves = append(in.Curves, grid.OfferCurve{Gen: gen, Points: cost.curve})
+	}
+}
+
 // Changes returns what changes in r in each interval, in time that grows only with the rows and the equipment.
 // To apply them in order gives the same data as Inputs does.
 func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
@@ -175,6 +183,7 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 		}
 		gather(changes, s.ramps[g.ID], func(in *grid.Inputs, ramp grid.Ramp) { in.Ramps = append(in.Ramps, ramp) })
 		gather(changes, s.telemetry[g.ID], func(in *grid.Inputs, t grid.Telemetry) { in.Telemetry = append(in.Telemetry, t) })
+		s.stores.gather(changes, g.ID)
 	}
 	addBranch := func(id int) {
 		gather(changes, s.outages[id], func(in *grid.Inputs, o grid.Outage) { in.Outages = append(in.Outages, o) })
@@ -227,7 +236,7 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 func (s *Schedule) Clone() *Schedule {
 	return &Schedule{s.loads.clone(), s.limits.clone(), s.statuses.clone(), s.costs.clone(), s.ramps.clone(),
 		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), linkSettings{s.links.clone()},
-		s.reserves.clone(), s.flows.clone(), s.Intervals()}
+		s.reserves.clone(), s.flows.clone(), s.stores.clone(), s.Intervals()}
 }
 
 // Without returns a schedule that lacks the rows of one of the Files, which is named without its ".csv". It has the same Intervals.
@@ -266,6 +275,12 @@ func (s *Schedule) Without(list string) *Schedule {
 		rest.reserves.obligations = nil
 	case interchangeCSV.Name:
 		rest.interchange = nil
+	case storesCSV.Name:
+		rest.stores = stores{readings: rest.stores.readings, worths: rest.stores.worths}
+	case energyCSV.Name:
+		rest.stores.readings = nil
+	case worthCSV.Name:
+		rest.stores.worths = nil
 	}
 	return rest
 }
@@ -280,6 +295,7 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own.interchange = only(s.interchange, e.outside, own.note)
 	own.links.timeline = only(s.links.timeline, e.links, own.note)
 	own.reserves = s.reserves.only(r, own.note)
+	own.stores = s.stores.only(e.gens, own.note)
 	own.flows = only(s.flows, e.branches, own.note)
 	for side := range 2 {
 		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
@@ -299,6 +315,7 @@ func (s *Schedule) Write(dir string) error {
 		interchangeCSV.Write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
 		linksCSV.Write(dir, s.links.rows(linkRow)),
 		s.reserves.write(dir),
+		s.stores.write(dir),
 		flowsCSV.Write(dir, s.flows.rows(func(_ int, f grid.Flow) [][]float64 { return [][]float64{{f.MW}} })),
 		ratingsCSV.Write(dir, s.ratings.rows()),
 		interfacesCSV.Write(dir, s.interfaces.rows()),

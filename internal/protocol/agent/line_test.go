@@ -37,11 +37,11 @@ func TestALineRationsUnsignedHeadersByLeader(t *testing.T) {
 func TestARegionOpensOnlyOnItsOwnTerritoryAndDescribesItOnce(t *testing.T) {
 	p := pooltest.New(4, 3)
 	r := &ownRegion{self: pool.Agent(1), optimiser: region.New()}
-	if _, _, err := r.open(p.Pool.Current(), &interval{inputs: p.Regions[1]}, nil, nil); err == nil {
+	if _, _, err := r.open(p.Pool.Current(), &interval{inputs: p.Regions[1]}, nil, nil, nil); err == nil {
 		t.Error("it opened on another region's inputs")
 	}
 	for _, first := range []bool{true, false} {
-		network, _, err := r.open(p.Pool.Current(), &interval{inputs: p.Regions[0]}, nil, nil)
+		network, _, err := r.open(p.Pool.Current(), &interval{inputs: p.Regions[0]}, nil, nil, nil)
 		if err != nil || r.adopt(network, grid.Contingencies{}) != first {
 			t.Errorf("its network must be news the first time only: %v", err)
 		}

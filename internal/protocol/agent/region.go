@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/storage"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -31,11 +32,13 @@ type ownRegion struct {
 	reader    contingency.Reader
 	outlier   string // the figure that the operator was last warned of
 	unkept    string // likewise, the limits on interfaces
+	idled     string // likewise, why a store is idle
 }
 
 // open starts the optimiser on an interval's inputs. decision has the dispatch in force, and may be nil.
-// startsMW has its set points, by generator.
-func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.Decision, startsMW map[int]float64) (*model.Equivalent, *model.Report, error) {
+// startsMW has its set points, and stores its stores, by generator.
+func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.Decision, startsMW map[int]float64,
+	stores map[int]storage.Signed) (*model.Equivalent, *model.Report, error) {
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
@@ -45,6 +48,9 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if err := roster.CheckCompensation(r.self.ID, it.inputs.Lines); err != nil {
 		return nil, nil, fmt.Errorf("%w: mend the reactances, or enrol again", err)
 	}
+	var idled error
+	it.offered, idled = storage.Offer(it.inputs, roster.Settings.StoreRules(), it.number, stores)
+	r.warnOfIdled(idled)
 	if err := it.inputs.CheckPickup(roster.Settings.Market.Contingencies); err != nil {
 		return nil, nil, err
 	}
@@ -55,7 +61,7 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	}
 	market := roster.Settings.Market
 	market.Interfaces = roster.LimitableBy(r.self.ID) // the replicas would turn down a report that listed another
-	it.data = it.inputs.Under(market, startsMW)
+	it.data = it.offered.Under(market, startsMW)
 	it.data.Date(it.number)
 	// The store of inputs keeps the limits. If it ever failed to, a report would convict the agent.
 	if err := check.RegionOffers(it.data, roster.Settings.Offers); err != nil {
@@ -99,6 +105,14 @@ func (r *ownRegion) warnOfOutlier() {
 			" is far beyond any real grid's; it is taken at its word, but the region will be left out if a solve fails on it"})
 	}
 	r.outlier = figure
+}
+
+// warnOfIdled tells the operator, once, why a store cannot be bid.
+func (r *ownRegion) warnOfIdled(why error) {
+	if why != nil && why.Error() != r.idled {
+		r.event(machine.Event{Kind: machine.Trouble, Detail: "a store is bid at 0 MW: " + why.Error()})
+	}
+	r.idled = fmt.Sprint(why)
 }
 
 // warnOfUnkept tells the operator, once, of limits that bind nothing under the pool's map of interfaces.

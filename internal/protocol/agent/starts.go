@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/storage"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 )
@@ -43,6 +44,19 @@ func (a *Agent) onFormerPart(m *message.FormerPart) error {
 	}
 	a.inbox.former[m.Part.Region] = &m.Part
 	return nil
+}
+
+// signedStores has each store as the last dispatch that covered it left it. An absent region's part repeats that one's,
+// so the dispatch in force is all that an agent needs, however long it was away. It may have other regions' too.
+func (a *Agent) signedStores() map[int]storage.Signed {
+	last := map[int]storage.Signed{}
+	for _, part := range a.inbox.former {
+		part.Outputs.NoteStores(last, part.Covered)
+	}
+	if a.decision != nil && a.decision.Part != nil {
+		a.decision.Part.Outputs.NoteStores(last, a.decision.Part.Covered)
+	}
+	return last
 }
 
 // startsMW has the set points in force, as Part.SetPointsMW does. It may have other regions' too.

@@ -35,6 +35,7 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Share]():       {"Region": {anID}, "Branch": {anIDOrLead}},
 	reflect.TypeFor[contingency.Capacity]():    {"Bus": {buses}},
 	reflect.TypeFor[contingency.Pickup]():      {"Island": {islands}},
+	reflect.TypeFor[model.Energy]():            {"Gen": {anID}},
 	reflect.TypeFor[model.OwnPrice]():          {"Gen": {anID}},
 	reflect.TypeFor[contingency.Docket]():      {"Shared Remnants": {named}, "Busy": {agents, busBits}, "Tops Starts": {namedLists}},
 	reflect.TypeFor[contingency.Fleet]():       {"Without": {named}, "IslandsMW": {islands}, "Shown": {agents}},

@@ -114,6 +114,11 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
 		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
 	}
+	if err == nil && o.Last() == b.Interval {
+		if err := b.checkStores(part, roster.Settings.StoreRules()); err != nil {
+			return fmt.Errorf("region %d committed to it, but %w", b.Region, err)
+		}
+	}
 	if err != nil || o.Last() == b.Interval {
 		return b.checkSums(part, false, 0, 0)
 	}
@@ -194,7 +199,8 @@ func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
 // One that mayLackAwards may have a cost that is more by as much as was offered of those.
 // Its load may be less or more than the bid's by so many MW.
 func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards bool, lessMW, moreMW float64) error {
-	var loadMW, sizeMW, costPerH, sizePerH float64
+	var loadMW, sizeMW float64
+	costPerH, sizePerH := part.Outputs.AdderPerH, math.Abs(part.Outputs.AdderPerH)
 	for _, bus := range b.Data.Buses {
 		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
 	}

@@ -26,7 +26,7 @@ func FuzzListsAreWrittenAsEncodingJSONDoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, steps int64, id int) {
 		x := float64(steps%1e15) / 1e6
-		d := &Dispatch{Generators: []Generator{{id, x, 1, nil}, {2, 0, id, &x}}, Constraints: []Constraint{}}
+		d := &Dispatch{Generators: []Generator{{id, x, 1, nil, nil}, {2, 0, id, &x, nil}, {3, 1, 2, nil, &x}, {4, 1, 2, &x, &x}}, Constraints: []Constraint{}}
 		for _, status := range []dispatch.PriceStatus{{}, {Status: dispatch.HeldPrice}, {Status: dispatch.DeadPrice, PricedAs: id}} {
 			d.Buses = append(d.Buses, Bus{id, x, 3, 0, 0, status}, Bus{id, 1, 3, x, 0, status}, Bus{id, 1, 3, 2, x, status})
 		}

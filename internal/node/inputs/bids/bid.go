@@ -6,8 +6,10 @@
 package bids
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/node/inputs/lists"
 	"tieline.dev/tieline/internal/power/grid"
@@ -54,11 +56,29 @@ func TagOf(encoded []byte) Tag {
 func (m *Mark) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Dated)
 	m.RegionFile.Code(c)
-	for i := range m.Tags {
-		c.String((*string)(&m.Tags[i]), tagBytes)
+	codeTags := func(tags []Tag) {
+		for i := range tags {
+			c.String((*string)(&tags[i]), tagBytes)
+		}
+	}
+	codeTags(m.Tags[:lists.CountBeforeStores])
+	if m.listCount() == lists.Count || bytes.HasPrefix(c.Peek(), []byte{moreLists}) {
+		c.Fixed([]byte{moreLists})
+		codeTags(m.Tags[lists.CountBeforeStores:])
 	}
 	c.Bool(&m.Doubted)
 	c.Bool(&m.Lost)
+}
+
+// moreLists is no bool, so a mark with no store reads as one that an older vault has.
+const moreLists = 2
+
+// listCount is how many of the lists are encoded.
+func (m *Mark) listCount() int {
+	if slices.ContainsFunc(m.Tags[lists.CountBeforeStores:], func(t Tag) bool { return t != "" }) {
+		return lists.Count
+	}
+	return lists.CountBeforeStores
 }
 
 // New holds its lists as the vault will give them back, in which -0 is 0. Its text is then the same for ever.
@@ -77,7 +97,7 @@ func New(interval uint64, m Mark, in grid.Inputs) *Bid {
 func (b *Bid) CodeWhole(c *wire.Coder) {
 	wire.Uint(c, &b.Interval)
 	b.Mark.Code(c)
-	for i := range b.Encoded {
+	for i := range b.listCount() {
 		c.Bytes(&b.Encoded[i])
 	}
 }

@@ -102,6 +102,27 @@ func codeFlow(c *wire.Coder, f *grid.Flow) {
 	c.Float(&f.MW)
 }
 
+func codeStoreSetting(c *wire.Coder, s *grid.StoreSetting) {
+	wire.Uint(c, &s.Gen)
+	optional(c, &s.MinMWh, c.Float)
+	optional(c, &s.MaxMWh, c.Float)
+	optional(c, &s.Charge, c.Float)
+	optional(c, &s.Discharge, c.Float)
+}
+
+func codeReading(c *wire.Coder, r *grid.Reading) {
+	wire.Uint(c, &r.Gen)
+	c.Float(&r.MWh)
+}
+
+func codeWorth(c *wire.Coder, w *grid.Worth) {
+	wire.Uint(c, &w.Gen)
+	wire.Each(c, &w.Points, grid.MaxStorePoints, func(c *wire.Coder, p *grid.WorthPoint) {
+		c.Float(&p.MWh)
+		c.Float(&p.Price)
+	})
+}
+
 // optional is wire.Optional for a type that has no Code method.
 func optional[T any](c *wire.Coder, v **T, code func(*T)) {
 	set := *v != nil

@@ -38,6 +38,12 @@ type List struct {
 // Count is how many lists there are.
 const Count = schedule.FileCount
 
+// CountBeforeStores is how many there were in formats 3 and 4.
+const CountBeforeStores = 13
+
+// IsMeasured reports whether a list's entries hold for their own interval alone.
+func IsMeasured(name string) bool { return name == "telemetry" || name == "energy" }
+
 // All are in the order of schedule.Files, and of the tags in a mark.
 var All = [Count]List{
 	listOf("loads", "bus", codeLoad,
@@ -83,6 +89,15 @@ var All = [Count]List{
 	listOf("flows", "branch", codeFlow,
 		func(in *grid.Inputs) *[]grid.Flow { return &in.Flows },
 		func(f grid.Flow) int { return f.Branch }),
+	listOf("stores", "generator", codeStoreSetting,
+		func(in *grid.Inputs) *[]grid.StoreSetting { return &in.Stores },
+		func(s grid.StoreSetting) int { return s.Gen }),
+	listOf("energy", "generator", codeReading,
+		func(in *grid.Inputs) *[]grid.Reading { return &in.Energy },
+		func(r grid.Reading) int { return r.Gen }),
+	listOf("worth", "generator", codeWorth,
+		func(in *grid.Inputs) *[]grid.Worth { return &in.Worth },
+		func(w grid.Worth) int { return w.Gen }),
 }
 
 func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int) List {
