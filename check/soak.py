@@ -54,7 +54,7 @@ def make(tieline, seed, folder, intervals, method=None):
     """
     rng, regions, method = random.Random(f"soak {seed}"), 10, method or ("bids", "bids", "admm")[seed % 3]
     intervals //= 4 if method == "admm" else 1
-    subprocess.run([tieline, "synth", "--force", "--market", "--out", folder, "--seed", str(seed), "--buses", "80",
+    subprocess.run([tieline, "synth", "--force", "--market", "--stores", "0", "--out", folder, "--seed", str(seed), "--buses", "80",
                     "--regions", str(regions), "--intervals", str(intervals)], check=True, stdout=subprocess.DEVNULL)
     for path in (folder / "loads.csv", folder / "telemetry.csv"):  # the judge reads every row again for each interval
         write_rows(path, path.read_text().partition("\n")[0], [row for row in read_rows(path) if rng.random() < CHANGING_SHARE])

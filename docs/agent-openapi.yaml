@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     An agent serves this API to the company that runs it. Loads, offers, ramp rates,
-    telemetry, outages, ratings and interface limits go in, and the set points and prices in force come out. The agent has verified
+    telemetry, stores, outages, ratings and interface limits go in, and the set points and prices in force come out. The agent has verified
     those itself, and needs no replica to answer. `examples/python/control.py` is a client.
 
     **Access.** Each region has its own tokens. One from its `read_tokens` allows
@@ -62,7 +62,7 @@ paths:
       summary: Change loads, offers, ramp rates, outages, ratings or interface limits from an interval on, and give its telemetry
       description: |
         The inputs are for the equipment that the region will have in that interval, if an amendment is waiting.
-        What is not mentioned stays as it is, except for telemetry. Each list in the body replaces
+        What is not mentioned stays as it is, except for telemetry and energy. Each list in the body replaces
         that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
         interval that has no `loads` of its own, so put `{}` or `"loads": []` if they have not changed.
@@ -136,7 +136,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
-        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links, reserves, obligations, flows]}}
+        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links, reserves, obligations, flows, stores, energy, worth]}}
       responses: *deleted
 
   /v1/regions/{region}/dispatch:
@@ -410,6 +410,37 @@ components:
             additionalProperties: false
             required: [branch, mw]
             properties: {branch: {$ref: "#/components/schemas/Reference"}, mw: {type: number}}
+        stores:
+          type: array
+          description: |
+            Makes a generator a store, as `stores.md` describes, with these bounds on its energy and these efficiencies.
+            Its first entry needs all four, and later what is left out stays. Its limits must allow 0 MW, and its curve have at most 30 points.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen]
+            minProperties: 2
+            properties:
+              {gen: {$ref: "#/components/schemas/Reference"}, min_mwh: {type: number, minimum: 0}, max_mwh: {type: number, minimum: 0},
+               charge: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1}, discharge: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1}}
+        energy:
+          type: array
+          description: A store's measured energy as this interval opens, for this interval alone. Without it, that follows from the last dispatch that covered the region.
+          items: {type: object, additionalProperties: false, required: [gen, mwh], properties: {gen: {$ref: "#/components/schemas/Reference"}, mwh: {type: number}}}
+        worth:
+          type: array
+          description: What one more MWh is worth to a store, in $/MWh, when it holds `mwh`. That never falls, and `price` never rises. The worth is 0 at first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, points]
+            properties:
+              gen: {$ref: "#/components/schemas/Reference"}
+              points:
+                type: array
+                minItems: 1
+                maxItems: 30
+                items: {type: object, additionalProperties: false, required: [mwh, price], properties: {mwh: {type: number}, price: {type: number}}}
         interchange:
           type: array
           description: The scheduled net export of each network outside the pool of which the region holds a gateway. Every such member gives the whole figure, and its agent takes its own gateways' shares.
@@ -466,7 +497,7 @@ components:
         warnings:
           type: array
           items: {type: string}
-          description: Telemetry that a unit could not have reached, what new equipment still lacks, and offers that are bid at the pool's cap or floor. They may be half a second behind the inputs.
+          description: Telemetry that a unit could not have reached, what new equipment still lacks, stores that are idle, and offers that are bid at the pool's cap or floor. They may be half a second behind the inputs.
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
 
@@ -498,11 +529,13 @@ components:
             required: [neighbour, import_mw, payment]
             properties: {neighbour: {type: integer}, import_mw: {type: number}, payment: {type: number}}
         cost: {type: number}
+        adder_cost: {type: number, description: "The part of `cost` that its stores' worths make. Nobody is paid it."}
         load_mw: {type: number}
         generators:
           type: array
           items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, name: {type: string}, mw: {type: number},
-                  lmp: {type: number, description: "Its own price, if a named contingency loses it."}}}
+                  lmp: {type: number, description: "Its own price, if a named contingency loses it."},
+                  mwh: {type: number, description: "A store's energy as the interval `covered` opened, if that is known."}}}
         buses:
           type: array
           items:
@@ -599,7 +632,7 @@ components:
             of that time, which may be the base case. The set points, prices and totals are those that were signed.
         generators:
           type: array
-          description: Each with the offer that it was dispatched on, and its ramp window from `low_mw` to `high_mw`.
+          description: Each with the offer that it was dispatched on, and its ramp window from `low_mw` to `high_mw`. A store's limits and curve are those that its energy and its worth gave.
           items:
             type: object
             additionalProperties: false
@@ -610,7 +643,8 @@ components:
                ramp_up: {type: number}, ramp_down: {type: number}, telemetry_mw: {type: number},
                needs_offer: {type: boolean, description: Neither the case nor an input has given it a cost.},
                needs_limits: {type: boolean, description: "The case has only a placeholder for its pmax, and no offer has given one."},
-               mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}, low_mw: {type: number}, high_mw: {type: number}}
+               mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}, low_mw: {type: number}, high_mw: {type: number},
+               min_mwh: {type: number}, max_mwh: {type: number}, mwh: {type: number}}
         buses:
           type: array
           items:

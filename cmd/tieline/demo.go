@@ -40,16 +40,16 @@ func demoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a whole pool on this machine, and watch it catch a liar",
-		Long: `Run the synthetic Westmark pool: 9,000 buses, 3 replicas and 40 agents, each a
-process with its own keys and disk, on a fast clock. Each dispatch survives the loss
-of any one line (N-1). In the second interval an attacker takes over the leader and
+		Long: `Run the synthetic Westmark pool: 9,000 buses, 90 batteries, 3 replicas and 40 agents,
+each a process with its own keys and disk, on a fast clock. Each dispatch survives the
+loss of any one line (N-1). In the second interval an attacker takes over the leader and
 lies to two regions. It runs until Ctrl-C.`,
 		Args: exactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if demo.Intervals < 0 || demo.Period < time.Second {
 				return errors.New("--intervals must not be negative, and --period must be 1s or more")
 			}
-			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true, Secure: true})
+			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true, Secure: true, Stores: synth.UsualStores(synth.DefaultBuses)})
 			if err != nil {
 				return err
 			}

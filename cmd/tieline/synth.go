@@ -24,7 +24,8 @@ feasible, and the same flags give the same files.
 With --market, every unit offers ten steps and has ramp rates, some have telemetry,
 and market.json sets penalty prices and "all" contingencies, with emergency ratings at
 which tens of pairs bind. The run is a day, in which units fail from about 17:00 until
-load goes unserved, and then come back. A shorter run has that tight hour in its middle.`,
+load goes unserved, and then come back. A shorter run has that tight hour in its middle.
+There is also a battery for every 100 buses, unless --stores gives another number.`,
 		Example: `  tieline synth --out westmark
   tieline synth --market --out stormy-day
   tieline synth --buses 80000 --regions 4000 --agent-rtt-ms 40 --out big`,
@@ -41,6 +42,9 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 			}
 			if opts.Market && !cmd.Flags().Changed("intervals") {
 				opts.Intervals = synth.IntervalsPerDay
+			}
+			if opts.Market && !cmd.Flags().Changed("stores") {
+				opts.Stores = synth.UsualStores(opts.Buses)
 			}
 			w, err := synth.Generate(opts)
 			if err != nil {
@@ -66,11 +70,12 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	// --market gains a workload that reaches the ramps, N-1 and the penalty prices, which was not measured. It is off
 	// so that a plain workload is feasible in every interval. Give it to rehearse or time the whole market. See
 	// journal/decisions/load-bounds.md.
-	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security and a tight hour")
+	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security, stores and a tight hour")
 	f.BoolVar(&opts.Losses, "losses", false, "add resistances, and the flows about which losses are worked out")
 	f.IntVar(&opts.Links, "links", 0, "how many HVDC links to add")
 	f.IntVar(&opts.Towers, "named-contingencies", 0, "how many contingencies of two or three branches to add")
 	f.BoolVar(&opts.Reserves, "reserves", false, "add regulation and spinning reserve")
+	f.IntVar(&opts.Stores, "stores", 0, "with --market, how many batteries to add (default one for every 100 buses)")
 	f.IntVar(&opts.LostUnits, "lost-units", 0, "how many of the largest generators to guard against the loss of")
 	// --switchings gains intervals whose network is new, which cost the most at scale. It is off so that a seed's
 	// workload stays as it was. Give it to time those intervals. See journal/decisions/benchmark-tables.md.

@@ -52,6 +52,8 @@ type Options struct {
 	Losses bool
 	// Reserves adds regulation either way and spinning reserve.
 	Reserves bool
+	// Stores is how many batteries to add. It needs Ramps or Market, and changes nothing else.
+	Stores int
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -149,6 +151,9 @@ func build(opts Options) (*builder, error) {
 	}
 	if opts.Reserves {
 		b.addReserves(&market)
+	}
+	if err := b.addStores(&market, opts.Stores); err != nil {
+		return nil, err
 	}
 	b.finish(scenario)
 	b.workload.Market = market

@@ -89,6 +89,7 @@ func codeRuling(c *wire.Coder, r *grid.Ruling) {
 // DisclosureOf has a region's outside networks only if a ruling could need them.
 func DisclosureOf(data *grid.Region) *Disclosure {
 	d := &Disclosure{*data}
+	d.Stores, d.Stored = nil, nil // those show only in their generators' offers
 	if !data.TakesRulings() {
 		d.Outside, d.OutsideLinks = nil, nil
 	}

@@ -6,6 +6,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -44,29 +45,27 @@ type Signed struct {
 
 // Offer returns a region in which each store's limits, curve and offers of reserve are what its energy allows in an
 // interval. last is by generator. A store that has no energy is idle. So is one whose inputs do not go together,
-// and why is returned: the rest of the region must not sit out for it. Offer never changes data.
-func Offer(data *grid.Region, rules Rules, interval uint64, last map[int]Signed) (_ *grid.Region, faults error) {
+// and the first such fault is returned: the rest of the region must not sit out for it. Offer never changes data.
+func Offer(data *grid.Region, rules Rules, interval uint64, last map[int]Signed) (_ *grid.Region, fault error) {
 	if len(data.Stores) == 0 {
 		return data, nil
 	}
 	next := *data
-	next.Gens, next.Reserves, next.Stores = slices.Clone(data.Gens), slices.Clone(data.Reserves), nil
+	next.Gens, next.Reserves, next.Stored = slices.Clone(data.Gens), slices.Clone(data.Reserves), nil
 	for _, given := range data.Stores {
 		g := next.Gen(given.Gen)
 		s, err := open(given, g, rules, interval, last)
+		own := *g
 		if s != nil {
-			own := *g
-			if err = s.offer(g, reservesOf(next.Reserves, g.ID), rules); err == nil {
-				next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own})
-				continue
-			}
+			err = s.offer(g, reservesOf(next.Reserves, g.ID), rules)
 		}
-		g.MinMW, g.MaxMW = 0, 0
-		if faults == nil {
-			faults = err
+		if s == nil || err != nil {
+			g.MinMW, g.MaxMW, fault = 0, 0, cmp.Or(fault, err)
+			continue
 		}
+		next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own})
 	}
-	return &next, faults
+	return &next, fault
 }
 
 // A store is one that has an energy in some interval.
@@ -80,7 +79,7 @@ type store struct {
 
 // open returns nil for a store that has no energy.
 func open(given grid.Store, g *grid.Gen, rules Rules, interval uint64, last map[int]Signed) (*store, error) {
-	if err := errors.Join(rules.Check(), given.Check(g)); err != nil {
+	if err := cmp.Or(rules.Check(), given.Check(g)); err != nil {
 		return nil, err
 	}
 	s := &store{minMWh: *given.MinMWh, maxMWh: *given.MaxMWh, charge: *given.Charge, discharge: *given.Discharge,

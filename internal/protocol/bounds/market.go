@@ -36,6 +36,8 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Capacity]():    {"Bus": {buses}},
 	reflect.TypeFor[contingency.Pickup]():      {"Island": {islands}},
 	reflect.TypeFor[model.Energy]():            {"Gen": {anID}},
+	reflect.TypeFor[grid.Store]():              {"Worth": {atMost(0)}}, // no message has one
+	reflect.TypeFor[grid.StoreSetting]():       {"Gen": {anID}},
 	reflect.TypeFor[model.OwnPrice]():          {"Gen": {anID}},
 	reflect.TypeFor[contingency.Docket]():      {"Shared Remnants": {named}, "Busy": {agents, busBits}, "Tops Starts": {namedLists}},
 	reflect.TypeFor[contingency.Fleet]():       {"Without": {named}, "IslandsMW": {islands}, "Shown": {agents}},

@@ -94,12 +94,12 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2,,,computed,\n",
 		}},
 		{"regions", 2, 2, []string{
-			second + "150,100,50,20,-1250,2500,2000,3000,0,0,0,0,0,1,2,fresh,2,2,North,0,,false,0",
-			second + "250,300,-50,30,1250,6000,9000,7500,0,0,0,0,0,2,2,fresh,2,2,,0,,false,0\n",
+			second + "150,100,50,20,-1250,2500,2000,3000,0,0,0,0,0,1,2,fresh,2,2,North,0,,false,0,0",
+			second + "250,300,-50,30,1250,6000,9000,7500,0,0,0,0,0,2,2,fresh,2,2,,0,,false,0,0\n",
 		}},
 		// The absent region has this dispatch's price, marked as held, and pays for its imports.
 		{"prices", 3, 3, []string{",9,Node,30,27.5,2.5,0,2,3,partial,2,2,,,held,\n"}},
-		{"regions", 3, 3, []string{",250,300,-50,30,1000,6000,9000,7500,0,0,0,0,0,2,3,partial,2,2,,0,,false,0\n"}},
+		{"regions", 3, 3, []string{",250,300,-50,30,1000,6000,9000,7500,0,0,0,0,0,2,3,partial,2,2,,0,,false,0,0\n"}},
 		{"exchanges", 4, 4, []string{fourth + "2,-50,-1000,1,4,carried_over,3,3,North", fourth + "1,50,1000,2,4,carried_over,2,2,\n"}},
 		{"constraints", 3, 3, []string{",3,,,to-from,-10,0,1,3,partial,3,3,North,branch 3 “Cable”,\n"}},
 		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3,North,'=cmd() 1,", fourth + "2,250,2,4,carried_over,2,2,,,", fourth + "3,0,2,4,carried_over,2,2,,,\n"}},
@@ -147,7 +147,7 @@ func TestTheTablesShowDeadBusesWatchedBranchesAndCommitments(t *testing.T) {
 	get := func(uint64) (*signed.Outcome, error) { return o, nil }
 	for name, ends := range map[string][]string{
 		"prices":  {",computed,", ",dead,1", ",dead,", ",held,"},
-		"regions": {",1," + o.Parts[0].Commitment.String() + ",false,0"},
+		"regions": {",1," + o.Parts[0].Commitment.String() + ",false,0,0"},
 	} {
 		table, _ := Lookup(name)
 		var text strings.Builder
