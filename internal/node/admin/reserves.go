@@ -36,9 +36,6 @@ func describeProduct(p grid.Product) string {
 	if p.Minutes > 0 {
 		terms[0] += fmt.Sprintf(" in %v min", p.Minutes)
 	}
-	if p.HoldMinutes > 0 {
-		terms = append(terms, fmt.Sprintf("kept up by a store for %v min", p.HoldMinutes))
-	}
 	if len(p.CountsToward) > 0 {
 		terms = append(terms, "counting toward "+formatNumbers(p.CountsToward))
 	}
@@ -47,6 +44,9 @@ func describeProduct(p grid.Product) string {
 	}
 	if len(p.Shortfall) == 0 {
 		terms = append(terms, "never short")
+	}
+	if p.HoldMinutes > 0 {
+		terms = append(terms, fmt.Sprintf("kept up by a store for %v min", p.HoldMinutes))
 	}
 	return strings.Join(terms, ", ")
 }
