@@ -12,10 +12,7 @@ func (t Timing) LongestSolve() time.Duration { return max(t.Deadline/10/Dispatch
 // ShortForSolves reports whether the limits do not add up, in a pool in which one more solve costs more than an agent's silence.
 func (t Timing) ShortForSolves() bool { return t.solve > t.Patience && !t.Fits() }
 
-// UsualBidSteps is the most steps of bids that honest regions usually need. The eleventh asks for the central solve.
-const UsualBidSteps = 5
-
-// LastRounds is the age until which rounds that are about to end may go on, though the pool hurries. Where the limits
+// LastRounds is the age until which the rounds may go on, though the pool hurries. Where the limits
 // add up, the sum needs all the time from Hurry on. A pool that is ShortForSolves has room for only some of the sum's
 // central solves, and the rounds may have what is left over: 13 s at 70,000 buses and a deadline of 60.
 func (t Timing) LastRounds() time.Duration {

@@ -23,9 +23,10 @@ type handedBack struct {
 
 // askForSlices is for a round that the leader does not show the witness.
 func (w *witness) askForSlices(rd *rounds.Round) {
-	if w.objection != nil || rd.Header.Final {
+	if w.queried == rd || w.objection != nil || rd.Header.Final {
 		return
 	}
+	w.queried = rd
 	for index := range w.it.roster.Agents {
 		if rd.Shown.Has(index) {
 			w.out.Post(w.it.agent(index), &message.GetByDigest{Digests: []pool.Hash{rd.Digest}})

@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/attendance"
 	"tieline.dev/tieline/internal/protocol/limits"
 )
 
-// overdueAt reports whether a witness would let its leader ask for the regions' data, in a pool of so many buses,
-// at some age of an interval whose last certified round had taken so many steps of bids.
-func overdueAt(t *testing.T, buses, bidSteps int, age time.Duration) bool {
+// overdueAt reports whether a witness would let its leader ask for the regions' data, in a pool of so many buses, at some age of an interval.
+func overdueAt(t *testing.T, buses int, age time.Duration) bool {
 	b := ready(t).play()
 	roster := *b.it.roster
 	roster.Settings.DeadlineMs, roster.Settings.PatienceMs = 60_000, 0
@@ -20,26 +18,22 @@ func overdueAt(t *testing.T, buses, bidSteps int, age time.Duration) bool {
 	roster.Agents = slices.Repeat(roster.Agents, 10) // a pool of four has longer limits
 	b.it.timing = limits.TimingOf(&roster)
 	b.it.register = attendance.New(&roster, nil, b.clock.Running)
-	b.it.roundStore.Certified().Body.Update.Slices[0].Step = model.BidStep + bidSteps
 	b.clock.Wall, b.clock.Running = b.it.opening.at.Add(age), b.clock.Running+age
 	return b.worker.roundsOverdue()
 }
 
-func TestRoundsThatAreAboutToEndAreNotLeftForASlowerMethod(t *testing.T) {
+func TestRoundsAreLeftForASlowerMethodOnlyAtTheLastMoment(t *testing.T) {
 	for _, c := range []struct {
-		name            string
-		buses, bidSteps int
-		age             time.Duration
-		overdue         bool
+		name    string
+		buses   int
+		age     time.Duration
+		overdue bool
 	}{
-		{"a slow cold start", 70_000, -1, 25 * time.Second, false},
-		{"slow bids", 70_000, limits.UsualBidSteps, 25 * time.Second, false},
-		{"bids that lead nowhere", 70_000, limits.UsualBidSteps + 1, 25 * time.Second, true},
-		{"plain rounds, whose end is not in sight", 70_000, -model.ColdSteps - 1, 25 * time.Second, true},
-		{"the last moment, by the leader's clock if not quite by this one", 70_000, 1, 33 * time.Second, true},
-		{"a pool whose limits add up, and need all the rest", 9000, 1, 25 * time.Second, true},
+		{"a pool that has room for no more central solves by hurrying", 70_000, 31 * time.Second, false},
+		{"its last moment, by the leader's clock if not quite by this one", 70_000, 33 * time.Second, true},
+		{"a pool whose limits add up, and need all the rest", 9000, 25 * time.Second, true},
 	} {
-		if got := overdueAt(t, c.buses, c.bidSteps, c.age); got != c.overdue {
+		if got := overdueAt(t, c.buses, c.age); got != c.overdue {
 			t.Errorf("%s: overdue is %t", c.name, got)
 		}
 	}

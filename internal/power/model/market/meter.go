@@ -2,6 +2,7 @@ package market
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,8 @@ const (
 type Meter struct {
 	Spent time.Duration
 	Limit time.Duration // the reading at which the present call gives up
+	// Unwanted, if it is not nil, lets another goroutine make that call give up at once.
+	Unwanted *atomic.Bool
 }
 
 // NewMeter returns a meter without a limit.
@@ -34,4 +37,4 @@ func NewMeter() *Meter { return &Meter{Limit: math.MaxInt64} }
 func (g *Meter) Add(count int64, eachNs float64) { g.Spent += time.Duration(float64(count) * eachNs) }
 
 // Exhausted reports whether the present call should give up.
-func (g *Meter) Exhausted() bool { return g.Spent >= g.Limit }
+func (g *Meter) Exhausted() bool { return g.Spent >= g.Limit || g.Unwanted != nil && g.Unwanted.Load() }

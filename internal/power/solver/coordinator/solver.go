@@ -26,6 +26,8 @@ type Solver struct {
 	// TimeLeft is for the caller to set before each use. No call works for much longer than
 	// that, by the count of Worked. If it is 0, only the fixed bounds on work apply.
 	TimeLeft time.Duration
+	// RoundsLeft is how long it is until Overdue will be set, if the caller knows. A large round may work until then.
+	RoundsLeft time.Duration
 	// Penalties are the pool's. The caller sets them before each use.
 	Penalties grid.Penalties
 	// Contingencies are the pool's too. Without them the solver takes an update's pairs as given, which
@@ -66,10 +68,13 @@ func (s *Solver) Trial(m grid.Market) *Solver {
 	return solverSharing(m, s.schedules, s.atlas)
 }
 
+// StartFrom gives a trial the multipliers that another solver, which must be idle, would start from.
+func (s *Solver) StartFrom(other *Solver) { s.last = other.last }
+
 // ErrAbandoned ends the solve of a solver that has been abandoned.
 var ErrAbandoned = errors.New("the solve is no longer wanted")
 
-// Abandon ends a trial's solve of an ordinary round before its next clearing or screening. Any goroutine may call it.
+// Abandon ends a trial's solve of an ordinary round, as if its time were up. Any goroutine may call it.
 // A central solve goes on, since its result is shared.
 func (s *Solver) Abandon() { s.abandoned.Store(true) }
 
@@ -131,7 +136,7 @@ func (s *Solver) gauge() *market.Meter {
 // allow lets the call that begins now work for so long, unless the caller has set no TimeLeft.
 func (s *Solver) allow(work time.Duration) {
 	g := s.gauge()
-	g.Limit = math.MaxInt64
+	g.Limit, g.Unwanted = math.MaxInt64, nil
 	if s.TimeLeft > 0 {
 		g.Limit = g.Spent + work
 	}
@@ -144,5 +149,5 @@ func (s *Solver) roundTime(m *market.Problem) time.Duration {
 		lines += len(m.In[i].Lines)
 	}
 	bySize := max(time.Duration(len(m.Island))*roundBusTime, time.Duration(lines)*roundLineTime)
-	return min(max(s.TimeLeft/roundParts, bySize), s.TimeLeft/largeRoundParts)
+	return min(max(s.TimeLeft/roundParts, bySize), max(s.TimeLeft/largeRoundParts, s.RoundsLeft))
 }

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// These tests are about rounds that take seconds, as they do in a very large pool.
+
+// coldRing is a pool's first interval, with a fault from its start.
+func coldRing(replicas int, whom Target, what Harm) Scenario {
+	s := inRing(replicas, Fault{At: Moment{Message: "ReplicaStatus"}, Whom: whom, What: what})
+	s.Intervals = 1
+	return s
+}
+
+var smallGrid = sync.OnceValue(func() *workload.Workload {
+	return must(synth.Generate(synth.Options{Seed: 1, Regions: 10, Buses: 300}))
+})
+
+// manySteps is coldRing on a grid that takes many steps, and with a deadline that has room for them.
+func manySteps(replicas int, whom Target, what Harm) Scenario {
+	s := coldRing(replicas, whom, what)
+	s.Regions, s.Data = 10, func(interval uint64) []*grid.Region { return smallGrid().Regions(int(interval)) }
+	s.Settings.DeadlineMs = (3 * time.Minute).Milliseconds()
+	return s
+}
+
+func disclosesNothing(_ Scenario, r *Result) error {
+	if r.Counts[string(machine.Disclosed)] > 0 {
+		return errors.New("the regions were asked for their data")
+	}
+	return nil
+}
+
+func TestALeaderWhoseSlowRoundsGetSomewhereKeepsItsTurn(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		r := play(t, manySteps(replicas, AllReplicas, LongSolves(5*time.Second)), allSaved, keepsItsLeader, disclosesNothing)
+		if took := r.Intervals[1].Took(); took < limits.TimingOf(r.Pool.Current()).Turn {
+			t.Errorf("the interval took %v, which one share holds", took)
+		}
+	})
+}
+
+func TestSlowRoundsAreNotLeftForACentralSolveThatCannotEndInTime(t *testing.T) {
+	needsBids(t)
+	play(t, coldRing(3, AllReplicas, LongSolves(11*time.Second)), allSaved, disclosesNothing)
+}
+
+// The liar's rounds are right, and each takes a step. But it keeps each back, and says that it is solving.
+func TestALeaderThatDrawsOutQuickRoundsEarnsNoTime(t *testing.T) {
+	dawdler := treachery("draws out its rounds", pool.ReplicaRole, func(t traitor) plot {
+		due := map[uint64]time.Duration{}
+		return func(p packet) []packet {
+			if p.From != t.party {
+				return []packet{p}
+			}
+			if status, ok := p.Message.(*message.ReplicaStatus); ok {
+				claim := *status
+				claim.Working, claim.NewView = true, signed.NewView{}
+				return carrying(p, &claim)
+			}
+			h := headerOf(p.Message)
+			if h == nil || h.Leader != t.party.ID {
+				return []packet{p}
+			}
+			if due[h.Round] == 0 {
+				due[h.Round] = t.w.now + 5*time.Second
+			}
+			t.later(max(due[h.Round]-t.w.now, 0), p)
+			return nil
+		}
+	})
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		r := play(t, manySteps(replicas, Replicas(1), dawdler), allSaved, disclosesNothing)
+		it, share := r.Intervals[1], limits.TimingOf(r.Pool.Current()).Turn
+		if it.Turns != 1 || it.Took() < share || it.Took() > share+2*time.Second {
+			t.Errorf("the interval took %v and %d changes of leader", it.Took(), it.Turns)
+		}
+	})
+}
