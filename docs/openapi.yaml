@@ -1386,6 +1386,7 @@ components:
                 properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}
             sync_ms: {type: number, description: The median time of the last nine syncs of its disk.}
             format: {type: integer, description: The format in force. A party whose program does not know it is left behind.}
+            preparing: {type: boolean, description: "It, or an agent that it hears, is still studying the network for the next opening. That interval would only be slower."}
             awaits_notes: {type: boolean, description: "Its disk was emptied or restored, and it may still lack some of the regions' vaults. It votes and serves reads, but is not ready."}
             awaits_agents: {type: boolean, description: "Since it started, neither a quorum of the agents nor most other replicas have shown it that its disk is not old. It cannot say what is newest, or refuse an interval."}
             programs:

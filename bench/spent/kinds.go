@@ -6,7 +6,7 @@ import "slices"
 
 // chatter are the messages that no interval waits for: heartbeats, and the vault's.
 var chatter = []string{
-	"AgentStatus", "StatusToAgent", "ReplicaStatus", "Lull", "Recency", "RollCall", "Present",
+	"AgentStatus", "StatusToAgent", "ReplicaStatus", "Lull", "Recency", "RollCall", "Present", "Forecast",
 	"Offer", "Receipt", "Marks", "Gossip", "Want", "Page",
 }
 

@@ -120,7 +120,7 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 	const uncappedMbitS = 10_000
 	agentMbitS := cmp.Or(c.scenario.Network.AgentMbitS, uncappedMbitS)
 	p, err := folder.Init(c.dir, folder.InitOptions{
-		TiesOpen: true, // as WORKLOADS.md has an undispatched region
+		TiesOpen: c.scenario.Undispatched, // as WORKLOADS.md has such a region
 		Name:     name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS, AgentMbitS: agentMbitS,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },
 		AgentAPI:  func(region int) string { return agentAPI[region] },

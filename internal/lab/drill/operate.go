@@ -17,13 +17,15 @@ import (
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/sleep"
 )
 
 // This file is what the pool's operators would do, through the same interfaces.
 
 const (
-	startTimeout = 3 * time.Minute
+	startTimeout  = 3 * time.Minute
+	longestWarmUp = time.Minute
 	// restartTimeout bounds the wait for a process that has been restarted
 	// between intervals. Other faults may keep it from ever becoming ready.
 	restartTimeout = 10 * time.Second
@@ -78,6 +80,24 @@ func (c *cluster) awaitStart(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitWarmUp lets a new pool study its network, for as long as its founders would. It returns how long that took.
+func (c *cluster) awaitWarmUp(ctx context.Context) time.Duration {
+	began, longest := time.Now(), longestWarmUp
+	if settings := c.roster().Settings; !settings.OnDemand() {
+		longest = min(longest, time.Until(settings.Opening(1))-feedLead)
+	}
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	preparing := func(p *process) bool {
+		var status struct{ Snapshot replica.Snapshot }
+		_, body, err := c.call(ctx, http.MethodGet, p.url+"/v1/status", p.parties[0].Token)
+		return err == nil && json.Unmarshal(body, &status) == nil && status.Snapshot.Preparing
+	}
+	for slices.ContainsFunc(c.replicas(), preparing) && sleep.For(ctx, retryPause) {
+	}
+	return time.Since(began)
 }
 
 // awaitRestart lets processes start. It waits for them to catch up as well, if

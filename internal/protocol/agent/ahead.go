@@ -9,7 +9,7 @@ import (
 // An agent waits a round trip for each certificate, and works out its answer meanwhile. It does that on a fork of its
 // optimiser, which only act takes up, and only for the very update that has been certified. Until then nothing that
 // the agent signs, sends, stores or shows depends on the update. So a leader's lie can cost it only the work: one
-// step for each report, of a small region, on a skeleton that has been certified before.
+// step for each report, of a small region, on a skeleton that has been certified or studied before.
 
 // mostBusesAhead is the largest region that does so. A larger one's step, on a slice that no witness has checked, could make it late.
 const mostBusesAhead = 2000
@@ -32,7 +32,7 @@ func (a *Agent) awaited() (d *delivery, base uint64) {
 		return nil, 0
 	}
 	basedOn := it.findSent(d.update.BasedOn)
-	if basedOn == nil || d.update.Slice.Disclose || d.skeleton.Digest() != a.region.survey.skeleton.Digest() {
+	if basedOn == nil || d.update.Slice.Disclose || !a.region.survey.trusts(d.skeleton) {
 		return nil, 0
 	}
 	return d, basedOn.round
@@ -47,7 +47,7 @@ func (a *Agent) thinkAhead() {
 	f := &forethought{header: d.digest, optimiser: a.region.optimiser.Fork()}
 	a.interval.forethought = f
 	defer func() { _ = recover() }() // one party has chosen that slice
-	f.optimiser.Survey(factor(a.region.survey.skeleton))
+	f.optimiser.Survey(factor(d.skeleton))
 	f.values, _ = f.optimiser.Step(d.header.Round, base, &d.update.Slice)
 }
 

@@ -1,10 +1,12 @@
 package message
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
@@ -88,6 +90,12 @@ func (s *Skeleton) index(region int) (int, bool) {
 	return slices.BinarySearchFunc(s.Equivalents, region, func(e model.Equivalent, id int) int { return e.Region - id })
 }
 
+// Has reports whether an equivalent is among those of s, which may be nil.
+func (s *Skeleton) Has(e *model.Equivalent) bool {
+	at, found := s.index(e.Region)
+	return found && s.Equivalents[at].Equal(e)
+}
+
 // shares reports whether s, which may be nil, has the equivalent at an index of another skeleton.
 func (s *Skeleton) shares(other *Skeleton, i int) bool {
 	at, found := s.index(other.Equivalents[i].Region)
@@ -99,7 +107,13 @@ func (s *Skeleton) shares(other *Skeleton, i int) bool {
 type Survey struct {
 	Skeleton pool.Hash
 	Base     pool.Hash // one that the agent holds, or zero
-	Packed   []byte    // the equivalents that are not in the base: see model.CodePacked
+	Packed   []byte    // the equivalents that are not in the base: see changes
+}
+
+// A Forecast names the skeleton that a replica expects the next round to be solved on. It proves nothing either,
+// but an agent studies the one that a majority of the replicas name.
+type Forecast struct {
+	Skeleton pool.Hash
 }
 
 // Beyond returns the equivalents that are not in an earlier skeleton, which may be nil.
@@ -124,8 +138,57 @@ func (s *Skeleton) BytesBeyond(earlier *Skeleton) (sum int) {
 
 // Since returns what takes an earlier skeleton, which may be nil, to this one.
 func (s *Skeleton) Since(earlier *Skeleton) *Survey {
+	return &Survey{Skeleton: s.digest, Base: earlier.Digest(), Packed: wire.Encode(&changes{whole: s.Beyond(earlier)})}
+}
+
+// ShortSince is Since in fewer bytes, which takes some products for each link that has changed.
+func (s *Skeleton) ShortSince(earlier *Skeleton) *Survey {
 	changed := s.Beyond(earlier)
-	return &Survey{Skeleton: s.digest, Base: earlier.Digest(), Packed: wire.Encode((*packed)(&changed))}
+	differences := parallel.Map(len(changed), func(i int) *model.Difference {
+		if at, found := earlier.index(changed[i].Region); found {
+			return changed[i].Since(&earlier.Equivalents[at])
+		}
+		return nil
+	})
+	var c changes
+	for i, d := range differences {
+		if d != nil && Size(d) < Size(&packed{changed[i]}) {
+			c.differences = append(c.differences, *d)
+		} else {
+			c.whole = append(c.whole, changed[i])
+		}
+	}
+	return &Survey{Skeleton: s.digest, Base: earlier.Digest(), Packed: wire.Encode(&c)}
+}
+
+// changes give some equivalents whole, and others by their differences from those of a base. Each list is ascending by region.
+type changes struct {
+	whole       packed
+	differences []model.Difference
+}
+
+func (ch *changes) Code(c *wire.Coder) {
+	ch.whole.Code(c)
+	wire.List(c, &ch.differences, pool.MaxAgents)
+}
+
+// on returns those equivalents, given a valid base, which may be nil. No region
+// has two differences, so the work is bounded by the sizes of the base and the message.
+func (ch *changes) on(base *Skeleton) ([]model.Equivalent, error) {
+	changed := ch.whole
+	for i, d := range ch.differences {
+		at, found := base.index(d.Rest.Region)
+		if !found || i > 0 && d.Rest.Region <= ch.differences[i-1].Rest.Region {
+			return nil, errors.New("a difference is out of order, or builds on an equivalent that is not held")
+		}
+		e, err := d.On(&base.Equivalents[at])
+		if err != nil {
+			return nil, err
+		}
+		changed = append(changed, e)
+	}
+	slices.SortStableFunc(changed, func(a, b model.Equivalent) int { return cmp.Compare(a.Region, b.Region) })
+	return changed, nil
 }
 
 type packed []model.Equivalent
@@ -139,8 +202,12 @@ func Surveyed(u *signed.Update, r *pool.Roster, held *Skeleton) (*Skeleton, erro
 
 // On returns the skeleton that a survey makes of a valid one, which may be nil.
 func (v *Survey) On(r *pool.Roster, held *Skeleton) (*Skeleton, error) {
-	var changed packed
-	if err := wire.Decode(v.Packed, &changed); err != nil {
+	var c changes
+	if err := wire.Decode(v.Packed, &c); err != nil {
+		return nil, err
+	}
+	changed, err := c.on(held)
+	if err != nil {
 		return nil, err
 	}
 	for i := range changed {
@@ -229,3 +296,6 @@ func (v *Survey) Code(c *wire.Coder) {
 	v.Base.Code(c)
 	c.Bytes(&v.Packed)
 }
+
+// Code implements wire.Value.
+func (f *Forecast) Code(c *wire.Coder) { f.Skeleton.Code(c) }

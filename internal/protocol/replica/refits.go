@@ -35,18 +35,11 @@ func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
 	}
 	r, made := a.refits.byRegion[kept.Region]
 	if !made {
-		basis := new(dispatch.Basis)
-		if g.Needs(kept.Region, kept.Covered).Signed {
-			if g.FromPast() {
-				basis.Past = a.dispatchStore.PastStandIn(kept.StandIn)
-			} else if signed := a.dispatchStore.StandIn(kept.StandIn); signed != nil {
-				basis.Signed = &signed.Frozen
-			}
-			if basis.Past == nil && basis.Signed == nil { // a peer may yet send it
-				return hold{err: errors.New("its stand-in has not been found")}
-			}
+		basis, err := a.basis(g, kept)
+		if err != nil { // a peer may yet send what it lacks
+			return hold{err: err}
 		}
-		r = a.makeRefit(g, kept, basis)
+		r = makeRefit(g, kept, basis)
 		a.refits.byRegion[kept.Region] = r
 	}
 	if r.err == nil {
@@ -55,12 +48,26 @@ func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
 	return r.hold
 }
 
-// makeRefit takes a basis that lacks only its keys.
-func (a *absence) makeRefit(g *dispatch.Holding, kept dispatch.Part, basis *dispatch.Basis) (r refitted) {
-	if !g.AddKey(basis, &kept, a.self.standInKey) {
-		r.err = errors.New("the stand-in that it enrolled is not encrypted for this replica")
-		return r
+// basis gathers what a region's stand-in is refitted from.
+func (a *absence) basis(g *dispatch.Holding, kept dispatch.Part) (*dispatch.Basis, error) {
+	basis := new(dispatch.Basis)
+	if g.Needs(kept.Region, kept.Covered).Signed {
+		if g.FromPast() {
+			basis.Past = a.dispatchStore.PastStandIn(kept.StandIn)
+		} else if signed := a.dispatchStore.StandIn(kept.StandIn); signed != nil {
+			basis.Signed = &signed.Frozen
+		}
+		if basis.Past == nil && basis.Signed == nil {
+			return nil, errors.New("its stand-in has not been found")
+		}
 	}
+	if !g.AddKey(basis, &kept, a.self.standInKey) {
+		return nil, errors.New("the stand-in that it enrolled is not encrypted for this replica")
+	}
+	return basis, nil
+}
+
+func makeRefit(g *dispatch.Holding, kept dispatch.Part, basis *dispatch.Basis) refitted {
 	part, standIn, err := g.Refit(kept, basis)
 	if err == nil {
 		err = interior.CheckHoldable(standIn)

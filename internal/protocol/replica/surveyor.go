@@ -13,8 +13,8 @@ import (
 )
 
 // A surveyor gets the pool ready for a new network, as soon as the regions' reports show what that is. It sends its share of
-// the agents the skeleton (see rounds.Surveys), and has the solver study it. Between intervals it sends that of the dispatch
-// in force to the agents that have missed it. It acts only on what is large: the rest goes with the updates.
+// the agents the skeleton (see rounds.Surveys), and has the solver study it. Between intervals it sends the one that is
+// forecast, or else that of the dispatch in force, to the agents that lack it. It acts only on what is large: the rest goes with the updates.
 type surveyor struct {
 	self    *member
 	clock   *timer.Clock
@@ -24,6 +24,10 @@ type surveyor struct {
 	worker  *worker
 	absence *absence
 	library *library
+
+	forecaster *forecaster
+	// isNew says that no dispatch has been solved on the skeleton, so that all the agents may lack it.
+	isNew bool
 
 	of       *interval            // that the next four are of
 	skeleton *message.Skeleton    // that the agents should hold, or nil
@@ -44,7 +48,11 @@ func (s *surveyor) step() {
 		if s.networks == nil || s.of.number+1 != it.number || s.of.roster != it.roster {
 			s.skeleton = s.library.recallSkeleton()
 		}
-		s.of, s.networks, s.awaited = it, nil, 0
+		s.of, s.networks, s.awaited, s.isNew = it, nil, 0, false
+	}
+	s.forecaster.step(it)
+	if expected := s.forecaster.take(it); expected != nil {
+		s.skeleton, s.isNew = expected, expected.Digest() != s.skeleton.Digest()
 	}
 	due := s.tick.Due(s.clock.Running, limits.Tick)
 	changed := it.register.Opened() && (due || s.networks == nil) && s.follow()
@@ -64,7 +72,38 @@ func (s *surveyor) step() {
 		index, _ := it.roster.Index(region)
 		s.out.Post(pool.Agent(region), s.change(index).Survey())
 	}
+	s.announce(lacks)
 	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried()
+}
+
+// announce forecasts the skeleton to each agent that needs a survey of it, or has had one and has yet to study it.
+func (s *surveyor) announce(lacks []rounds.Lack) {
+	digest := s.skeleton.Digest()
+	tell := func(region int) {
+		if s.library.surveys.Forecast(region) {
+			s.out.Post(pool.Agent(region), &message.Forecast{Skeleton: digest})
+		}
+	}
+	for _, lack := range lacks {
+		tell(lack.Region)
+	}
+	for _, agent := range s.it.roster.Agents {
+		if l := s.library.link(agent.Party.ID); l.connected && l.agentStatus.Studying && slices.Contains(l.agentStatus.Skeletons, digest) {
+			tell(agent.Party.ID)
+		}
+	}
+}
+
+// preparing reports whether the replica, or an agent that it hears, is still getting ready for the next opening.
+func (s *surveyor) preparing() bool {
+	if s.of != s.it || s.it.opening.open {
+		return false
+	}
+	studying := func(m *pool.Member) bool {
+		l := s.library.link(m.Party.ID)
+		return l.connected && (l.agentStatus.Studying || s.isNew && !slices.Contains(l.agentStatus.Skeletons, s.skeleton.Digest()))
+	}
+	return s.forecaster.busy() || slices.ContainsFunc(s.it.roster.Agents, studying)
 }
 
 // excuse stops the clocks of the agents that are still to get the skeleton.
@@ -161,7 +200,7 @@ func (s *surveyor) lacks() (lacks []rounds.Lack) {
 			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: len(c.Survey().Packed), Rank: rounds.RankOf(place, up, index)})
 		}
 	}
-	if s.networks == nil && 2*len(lacks) > len(s.it.roster.Agents) {
+	if s.networks == nil && !s.isNew && 2*len(lacks) > len(s.it.roster.Agents) {
 		return nil // it is this replica that is out of date
 	}
 	return lacks

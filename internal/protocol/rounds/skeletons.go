@@ -74,7 +74,7 @@ func (ss *Skeletons) Change(s *message.Skeleton, held ...pool.Hash) *Change {
 
 func (ss *Skeletons) since(s, base *message.Skeleton) *Change {
 	if ss.changes[base] == nil {
-		ss.changes[base] = &Change{s.Beyond(base), s.BytesBeyond(base), sync.OnceValue(func() *message.Survey { return s.Since(base) })}
+		ss.changes[base] = &Change{s.Beyond(base), s.BytesBeyond(base), sync.OnceValue(func() *message.Survey { return s.ShortSince(base) })}
 	}
 	return ss.changes[base]
 }

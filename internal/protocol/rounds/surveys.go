@@ -18,6 +18,7 @@ type Surveys struct {
 	skeleton pool.Hash
 	interval uint64
 	sent     map[int]sending // by region, while it may be on its way
+	told     map[int]bool    // the regions to which the skeleton has been forecast, over their present links
 
 	putOff  map[int]bool  // the regions whose surveys wait for the window, or are left for now to other replicas
 	rank    int           // the furthest place in an agent's order for which this replica acts
@@ -60,7 +61,7 @@ func placeOf(replica, replicas, index int) int {
 // Begin says which skeleton the agents need in an interval. A change of either starts afresh, but for what is on its way.
 func (ss *Surveys) Begin(skeleton pool.Hash, interval uint64) {
 	if ss.skeleton != skeleton || ss.interval != interval {
-		*ss = Surveys{skeleton: skeleton, interval: interval, sent: ss.sent}
+		*ss = Surveys{skeleton: skeleton, interval: interval, sent: ss.sent, told: map[int]bool{}}
 	}
 }
 
@@ -148,4 +149,13 @@ func (ss *Surveys) note(region int, skeleton pool.Hash, now time.Duration) {
 }
 
 // Lost is called when an agent has a new link. Whatever was still on the old one will never arrive.
-func (ss *Surveys) Lost(region int) { delete(ss.sent, region) }
+func (ss *Surveys) Lost(region int) {
+	delete(ss.sent, region)
+	delete(ss.told, region)
+}
+
+// Forecast reports whether a region has yet to be told which skeleton Begin has named, and notes that it now is.
+func (ss *Surveys) Forecast(region int) (due bool) {
+	due, ss.told[region] = !ss.told[region], true
+	return due
+}

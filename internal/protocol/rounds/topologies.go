@@ -18,10 +18,12 @@ import (
 // slot for each region, so none can push out what another has sent.
 type Topologies struct {
 	regions map[int]*[pool.MaxReplicas + 1]*slot // the agent's own, then by replica
-	asking  map[*slot]bool
-	made    int
-	fresh   []*slot     // those that have yet to ask for the first time
-	again   timer.Timer // for the rest
+	// expected are by region, and the replica has worked them out for itself.
+	expected map[int]signed.Topology
+	asking   map[*slot]bool
+	made     int
+	fresh    []*slot     // those that have yet to ask for the first time
+	again    timer.Timer // for the rest
 }
 
 type slot struct {
@@ -72,19 +74,32 @@ func (ts *Topologies) awaiting(from pool.Party, region int, digest pool.Hash) *s
 	return nil
 }
 
+// Expect keeps some verified topologies in place of the last such, so that nobody need send them.
+func (ts *Topologies) Expect(list []signed.Topology) {
+	ts.expected = map[int]signed.Topology{}
+	for _, t := range list {
+		ts.expected[t.Lines.Region] = t
+	}
+}
+
 // Find returns as much as is held of the topology with this equivalent.
 func (ts *Topologies) Find(region int, equivalent pool.Hash) (t signed.Topology) {
-	if ts.regions[region] == nil {
-		return t
-	}
-	for _, s := range ts.regions[region] {
-		if t.Equivalent == nil && s != nil && s.Equivalent != nil && s.Equivalent.Digest() == equivalent {
-			t.Equivalent = s.Equivalent
+	held := append(make([]signed.Topology, 0, pool.MaxReplicas+2), ts.expected[region])
+	if slots := ts.regions[region]; slots != nil {
+		for _, s := range slots {
+			if s != nil {
+				held = append(held, s.Topology)
+			}
 		}
 	}
-	for _, s := range ts.regions[region] {
-		if t.Equivalent != nil && t.Lines == nil && s != nil && s.Lines != nil && s.Lines.Digest() == t.Equivalent.Lines {
-			t.Lines = s.Lines
+	for _, h := range held {
+		if t.Equivalent == nil && h.Equivalent != nil && h.Equivalent.Digest() == equivalent {
+			t.Equivalent = h.Equivalent
+		}
+	}
+	for _, h := range held {
+		if t.Equivalent != nil && t.Lines == nil && h.Lines != nil && h.Lines.Digest() == t.Equivalent.Lines {
+			t.Lines = h.Lines
 		}
 	}
 	return t

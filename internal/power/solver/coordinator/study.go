@@ -15,6 +15,27 @@ func (s *Solver) Study(in []model.Input) (done bool) { return s.StudyFlows(in, a
 // StudyFlows is Study for the flows of an update, which may be nil. A leader screens its own update as it solves,
 // and so has little left to work out when the answers come. This gives a witness the same start.
 func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
+	return s.study(in, func(*market.Problem) *model.Update { return u })
+}
+
+// StudyHeld is Study for inputs that are all stand-ins, at the flows that their injections cause.
+func (s *Solver) StudyHeld(in []model.Input) { s.study(in, heldFlows) }
+
+// heldFlows returns an update that has just the angles. Whatever an island's injections leave over goes to its first bus.
+func heldFlows(m *market.Problem) *model.Update {
+	if m.Factorise() != nil {
+		return nil
+	}
+	angles, u := slices.Clone(m.ShiftMW), &model.Update{Slices: make([]model.Slice, len(m.In))}
+	for i, x := range m.In {
+		u.Slices[i].Angles = angles[m.Start[i]:m.Start[i+1]]
+		dense.AddScaled(u.Slices[i].Angles, 1, x.StandIn.InjectionsMW)
+	}
+	m.Factor.Solve(angles, nil)
+	return u
+}
+
+func (s *Solver) study(in []model.Input, flows func(*market.Problem) *model.Update) (done bool) {
 	s.allow(s.TimeLeft)
 	m, err := s.market(in)
 	if err != nil || !s.screens(in) {
@@ -28,6 +49,7 @@ func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
 	if err != nil {
 		return true
 	}
+	u := flows(m)
 	fits := func(slice model.Slice, e *model.Equivalent) bool { return len(slice.Angles) == len(e.Buses) }
 	if u == nil || mostlyWild(views) || !slices.EqualFunc(u.Slices, m.Equivalents, fits) {
 		return false
