@@ -66,6 +66,7 @@ func TestNoAgentIsLeftOutForTheTimeThatTheReplicasLinesNeedForTheSkeleton(t *tes
 	for _, faults := range [][]Fault{nil, {{At: sending, Whom: Sender, For: time.Minute, What: gone}}} {
 		s := audited(3, 1, faults...)
 		s.Regions, s.Settings.Market, s.Data = 40, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(40, 20)
+		s.TiesOpen = true // so that nothing can be forecast
 		s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 3 * limits.SlowestLinkBytesPerS}
 		first := play(t, s, allSaved, onlyAbsent(1)).Intervals[1]
 		t.Logf("%v, %d turns, %d bytes", first.Took(), first.Turns, first.Bytes)
@@ -90,6 +91,7 @@ func TestAReplicaCannotHaveARegionLeftOutByWithholdingItsSkeleton(t *testing.T) 
 		s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(liar), What: surveyWithholder})
 		s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 50)
 		s.Settings.PatienceMs = 2000
+		s.TiesOpen = true // so that nothing can be forecast
 		s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
 		t.Log(play(t, s, allSaved, onlyAbsent(1)).Intervals[1].Took())
 	}
@@ -103,6 +105,7 @@ func TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton(t *test
 	needsBids(t)
 	s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(2), What: surveyWithholder})
 	s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 90)
+	s.TiesOpen = true // so that nothing can be forecast
 	s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
 	s.Settings.DeadlineMs = 20_000
 	play(t, s, allSaved)

@@ -77,7 +77,8 @@ func (f *forecaster) begin(it *interval) {
 	}
 	g, expected := f.absence.holding(regions), make([]expectation, len(regions))
 	for index, region := range regions {
-		if expected[index] = f.expect(g, region); expected[index].standIn == nil && expected[index].basis == nil {
+		expected[index] = f.expect(g, region)
+		if expected[index].standIn == nil && expected[index].basis == nil {
 			return
 		}
 	}
@@ -90,7 +91,8 @@ func (f *forecaster) begin(it *interval) {
 			if fault != nil {
 				f.out.event(machine.Event{Kind: machine.Trouble, Detail: fault.Error()})
 			}
-			if f.making = false; ok {
+			f.making = false
+			if ok {
 				f.made = made
 			}
 		}, machine.SignatureWork(len(regions))
@@ -145,7 +147,8 @@ func (e expectation) open(g *dispatch.Holding) (*model.StandIn, error) {
 // take returns the skeleton of a forecast that has just been made for an interval, or nil.
 func (f *forecaster) take(it *interval) *message.Skeleton {
 	c := f.made
-	if f.made = nil; c == nil || c.roster != it.roster {
+	f.made = nil
+	if c == nil || c.roster != it.roster {
 		return nil
 	}
 	f.topologies.Expect(c.topologies)
