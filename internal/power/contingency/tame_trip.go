@@ -124,9 +124,10 @@ func (x *exposure) couplingsOn(lines []int, branch int) (shares []sparse.Wide) {
 		return nil
 	}
 	if !within(fineMWPerRad, x.inside.lines[k].MWPerRad) {
-		if shares, _ = x.inside.fineCouplings(k, lines); shares != nil {
-			return shares
-		}
+		shares, _ = x.inside.fineCouplings(k, lines)
+	}
+	if shares != nil {
+		return shares
 	}
 	for _, share := range x.inside.paths.Carried(k, lines, true) {
 		shares = append(shares, sparse.Wide{Coarse: share})

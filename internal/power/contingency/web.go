@@ -57,7 +57,8 @@ func (w *web) busyBuses(v *View) *busyBuses {
 		b.is[bus] = slices.Contains(v.Terminals, at)
 	}
 	for bus, piece := range w.Piece {
-		if b.is[bus] = b.is[bus] || !v.Idle.Has(bus); b.is[bus] {
+		b.is[bus] = b.is[bus] || !v.Idle.Has(bus)
+		if b.is[bus] {
 			b.counts[piece]++
 		}
 	}
