@@ -147,20 +147,17 @@ func TestAnAuditorOpensALargeRegionInSeveralSteps(t *testing.T) {
 	b.commit(b.run.Save())
 	b.open(3)
 	b.send(1, b.close().final())
-	roster, q := b.pool.Current(), sent[dispatch.AuditRequest](b)
+	q := sent[dispatch.AuditRequest](b)
 	au, reply := b.interval.auditOf(q.Final), b.run.AuditReply(b.last, q)
-	if err := au.opened.Take(roster, &au.final.Head, au.holding, q, reply); err != nil || !reply.Held.Study(new(contingency.StepBudget)) {
-		t.Fatal("the reply is not ready to be opened:", err)
-	}
-	au.open[0].reply = reply
-	if err := b.study(roster, au, au.open[0], new(contingency.Budget(1))); err != nil {
+	pooltest.Expect(t, "the reply", b.takeReply(au, au.open[0], reply), "")
+	if err := b.study(au, au.open[0], new(contingency.Budget(1))); err != nil {
 		t.Fatal(err)
 	}
-	if len(au.seen) > 0 {
+	if au.seen > 0 {
 		t.Fatal("the whole region was opened on the budget of one solve")
 	}
 	for range 3 {
-		pooltest.Expect(t, "a later step", b.study(roster, au, au.open[0], new(contingency.Budget(1))), "")
+		pooltest.Expect(t, "a later step", b.study(au, au.open[0], new(contingency.Budget(1))), "")
 	}
 	if !b.seals() {
 		t.Errorf("the agent did not finish its audit: %v", b.events)
@@ -182,7 +179,7 @@ func TestSpoiledBriefsCannotKeepAnAuditorMeasuringALargeRegion(t *testing.T) {
 	s := b.interval.auditOf(q.Final).open[0]
 	for copies := 1; copies <= 50; copies++ {
 		spoiled := b.run.AuditReply(b.last, q)
-		spoiled.Brief = nil
+		spoiled.Brief.Grades = nil
 		if b.send(2, spoiled); s.reply == nil {
 			b.send(2, spoiled)
 		}

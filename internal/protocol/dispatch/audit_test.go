@@ -102,10 +102,11 @@ func TestTheAbsentTravelAsABitmap(t *testing.T) {
 func TestAnAuditAsksForEachInclusionOnce(t *testing.T) {
 	r := pooltest.New(10, 2).Pool.Current() // a ring
 	var shown [][]int
-	for _, q := range (dispatch.Neighbourhood{3: new(dispatch.Inclusion)}).Requests(r, pool.Hash{}, []int{4, 5, 7}) {
+	whole := func(region int) *dispatch.AuditRequest { return dispatch.RequestOf(r, pool.Hash{}, region) }
+	for _, q := range (dispatch.Neighbourhood{3: new(dispatch.Inclusion)}).Shorten([]*dispatch.AuditRequest{whole(4), whole(5), whole(7)}) {
 		shown = append(shown, q.Show)
 	}
-	if want := [][]int{{4}, {5, 6}, {7, 8}}; !slices.EqualFunc(shown, want, slices.Equal) {
+	if want := [][]int{{4, 5}, {6}, {7, 8}}; !slices.EqualFunc(shown, want, slices.Equal) {
 		t.Errorf("it asks for %v, and should for %v", shown, want)
 	}
 }

@@ -76,7 +76,7 @@ func TestWhatAScheduleLeavesInAHeldIslandIsListedAndPassesItsAudit(t *testing.T)
 			final, q := run.Final(), &dispatch.AuditRequest{Region: 1, Show: dispatch.Surroundings(r, 1)}
 			head, reply, near := &final.Draft.Head, run.AuditReply(final, q), dispatch.Neighbourhood{}
 			holding, _ := dispatch.NewHolding(p.Pool, r, last.Head, []int{1})
-			pooltest.Expect(t, "the reply", near.Take(r, head, holding, q, reply), "")
+			pooltest.Expect(t, "the reply", near.Take(r, head, holding, reply, nil), "")
 			pooltest.Expect(t, "the audit", near.CheckHeld(r, head, holding, 1, reply.Held), "")
 			last = run.Save()
 			pooltest.Expect(t, "the sums", last.Head.CheckSums(r, last.Parts), "")

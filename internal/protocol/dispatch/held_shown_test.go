@@ -17,13 +17,13 @@ func TestAnAuditorTakesOnlyTheOutputsThatTheLastDispatchHas(t *testing.T) {
 	type reply = *dispatch.AuditReply
 	good, near := run.AuditReply(final, about3), dispatch.Neighbourhood{}
 	pooltest.EachSpoiled(t, good, func(e reply) error {
-		return dispatch.Neighbourhood{}.Take(r, &final.Draft.Head, holding, about3, e)
+		return dispatch.Neighbourhood{}.Take(r, &final.Draft.Head, holding, e, nil)
 	}, []pooltest.Spoiler[reply]{
 		{"not held", func(e reply) { e.Held.Path[0][0]++ }},
 		{"not held", func(e reply) { e.Held.Outputs.CostPerH++ }},
 		{"not held", func(e reply) { e.Held.Outputs.LoadPaymentPerH++ }},
 	}...)
-	if err := near.Take(r, &final.Draft.Head, holding, about3, good); err != nil {
+	if err := near.Take(r, &final.Draft.Head, holding, good, nil); err != nil {
 		t.Fatal(err)
 	}
 	malformed := pooltest.Changed(good.Held, func(h *dispatch.Held) { h.StandIn.BusMW = nil })
@@ -39,7 +39,7 @@ func TestAMalformedStandInThatWasSavedIsNotOpened(t *testing.T) {
 	holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{3})
 	part := last.Parts[2]
 	held := dispatch.Held{StandIn: bad, Before: part.Leaf(), Outputs: part.Outputs, Starts: part.Starts, Path: dispatch.PartsTree(last.Parts).Path(2)}
-	if !held.Study(new(contingency.Budget)) {
+	if !dispatch.NewAbsentee(p.Pool.Current(), 3, part.StandIn, bad, nil).Study(new(contingency.Budget(1))) {
 		t.Error("a stand-in that has no network is yet to be studied")
 	}
 	pooltest.WantError(t, pooltest.ErrorOf(held.Open(holding, &dispatch.Inclusion{Leaf: part.Leaf()})), "must be empty")

@@ -67,7 +67,7 @@ func TestListsThatAreNotTheDispatchsAreNotTaken(t *testing.T) {
 
 	holding, _ := dispatch.NewHolding(p.Pool, r, p.Latest().Head, final.Draft.Head.Absent)
 	pooltest.EachSpoiled(t, run.AuditReply(final, about3), func(e *dispatch.AuditReply) error {
-		return dispatch.Neighbourhood{}.Take(r, &final.Draft.Head, holding, about3, e)
+		return dispatch.Neighbourhood{}.Take(r, &final.Draft.Head, holding, e, nil)
 	}, pooltest.Spoiler[*dispatch.AuditReply]{"overloads are not those of the dispatch", func(e *dispatch.AuditReply) { e.Inclusions[0].Overloads = nil }})
 }
 

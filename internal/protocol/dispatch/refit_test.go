@@ -180,11 +180,15 @@ func TestARegionIsNotHeldAtAViolationThatHasNoPrice(t *testing.T) {
 	pooltest.WantError(t, short.CheckHeldViolations(p.Pool.Current()), "no price")
 }
 
-func TestAnAuditorIsSentAgainWhatRestsOnAnAmendment(t *testing.T) {
-	for i, held := range []dispatch.Held{{}, {Basis: &dispatch.Basis{}}, {Sources: []dispatch.Source{{}}}} {
-		if held.Reusable() != (i == 0) {
-			t.Errorf("case %d is misjudged", i)
-		}
+func TestAnAuditorThatHasKeptAStandInIsStillSentWhatRestsOnAnAmendment(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Open().Save()
+	r, d := p.Pool.Current(), p.Open(3).Finish().Final().Draft
+	held := dispatch.Held{Basis: &dispatch.Basis{}, Sources: []dispatch.Source{{}}}
+	held.StandIn.BusMW = []float64{1}
+	e := (&dispatch.AuditRequest{Region: 3, Kept: d.Parts[2].StandIn}).Answer(r, 2, held, d.Inclusions())
+	if e.Held.StandIn.BusMW != nil || e.Held.Basis == nil || len(e.Held.Sources) != 1 {
+		t.Errorf("it is sent %+v", e.Held)
 	}
 }
 

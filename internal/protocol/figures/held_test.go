@@ -15,7 +15,7 @@ func TestAWitnessPassesNoMalformedFiguresOfAHeldRegion(t *testing.T) {
 	r, run := p.Pool.Current(), p.Open(3)
 	final := run.Finish().Final()
 	_, m := run.Inputs()
-	q := dispatch.Neighbourhood{}.Requests(r, final.Header.Digest(), []int{3})[0]
+	q := dispatch.RequestOf(r, final.Header.Digest(), 3)
 	held := []dispatch.Held{*run.AuditReply(final, q).Held}
 
 	m.StandIns[0] = pooltest.Copy(m.StandIns[0])

@@ -32,7 +32,7 @@ func TestWitnessesAndAuditorsCheckTheLinksOfAnAbsentRegion(t *testing.T) {
 	_, answers := run.Inputs()
 	for price, want := range map[float64]string{0: "", 1: "link 1"} {
 		reply, opened := pooltest.Copy(run.AuditReply(final, request)), dispatch.Neighbourhood{}
-		pooltest.Expect(t, "the audit reply", opened.Take(r, &final.Draft.Head, holding, request, reply), "")
+		pooltest.Expect(t, "the audit reply", opened.Take(r, &final.Draft.Head, holding, reply, nil), "")
 		opened[3].Boundary.HVDC[0].Reliefs[1].Price = price
 		pooltest.Expect(t, "the audit", opened.CheckHeld(r, &final.Draft.Head, holding, 3, reply.Held), want)
 

@@ -33,7 +33,7 @@ func TestWitnessesAndAuditorsCheckTheReservesOfAnAbsentRegion(t *testing.T) {
 		"do not add up":               func(_ *dispatch.Head, t *model.Tally) { t.Below.MW++ },
 	} {
 		reply, opened, d := pooltest.Copy(run.AuditReply(final, request)), dispatch.Neighbourhood{}, pooltest.Copy(final.Draft)
-		pooltest.Expect(t, "the audit reply", opened.Take(r, &d.Head, holding, request, reply), "")
+		pooltest.Expect(t, "the audit reply", opened.Take(r, &d.Head, holding, reply, nil), "")
 		change(&d.Head, &opened[2].Boundary.Tallies[0])
 		pooltest.Expect(t, "the audit", opened.CheckHeld(r, &d.Head, holding, 2, reply.Held), want)
 		change(&d.Head, &d.Boundaries[1].Tallies[0])

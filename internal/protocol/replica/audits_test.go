@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func TestAnAuditRequestThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *testing.T) {
@@ -94,5 +95,37 @@ func TestAnAgentCannotPutOffItsSealForEverByAuditing(t *testing.T) {
 	b.send(pool.Agent(4), &message.Share{Header: final.Header, Auditing: true})
 	if !b.wait(20*time.Second).says(machine.Absent, "share of the seal") {
 		t.Errorf("the agent is never late: %v", b.events)
+	}
+}
+
+func TestBetweenIntervalsAnAgentIsShownEachAbsentRegionOfTheDispatchInForceOnce(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	final := b.run.Final()
+	b.send(leader1, final)
+	q := &dispatch.AuditRequest{Final: final.Header.Digest(), Region: 3}
+	b.send(pool.Agent(1), q)
+	audited, o := sent[dispatch.AuditReply](b), b.run.Save()
+	b.commit(o)
+	replies := func(region int, q *dispatch.AuditRequest) (count int) {
+		b.forget()
+		for range 20 {
+			b.send(pool.Agent(region), q)
+		}
+		for _, e := range b.sent {
+			if reply, ok := e.Message.(*dispatch.AuditReply); ok && reply.Saved && wire.Equal(reply.Held, audited.Held) {
+				count++
+			}
+		}
+		return count
+	}
+	if replies(1, q) > 0 {
+		t.Error("it answers a request that the outcome has overtaken")
+	}
+	q.Saved = true
+	if n := replies(2, q); n < 1 || n > 2 {
+		t.Errorf("an agent is sent %d copies in no time", n)
+	}
+	if b.open(3); replies(4, q) > 0 {
+		t.Error("it fills its line while an interval is open")
 	}
 }
