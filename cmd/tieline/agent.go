@@ -37,6 +37,9 @@ Each takes its inputs from these files in its inputs folder:
   reserves.csv    interval,gen,product,mw,price     an offer of reserve
   obligations.csv interval,region,zone,product,mw   zone 0 is the whole pool
   flows.csv       interval,branch,mw                about which losses are worked out
+  stores.csv      interval,gen,min_mwh,max_mwh,charge,discharge
+  energy.csv      interval,gen,mwh                  a store's reading, for that interval alone
+  worth.csv       interval,gen,mwh,price            a row for each point of what its energy is worth
 
 Close each file with a line that says "end", or it is rejected as cut off.
 Write each under another name and rename it, so that half a file is never read.

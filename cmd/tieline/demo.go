@@ -49,7 +49,8 @@ lies to two regions. It runs until Ctrl-C.`,
 			if demo.Intervals < 0 || demo.Period < time.Second {
 				return errors.New("--intervals must not be negative, and --period must be 1s or more")
 			}
-			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true, Secure: true, Stores: synth.UsualStores(synth.DefaultBuses)})
+			w, err := synth.Generate(synth.Options{Seed: 1, AgentsPerProcess: 1, Ramps: true, Secure: true,
+				Stores: synth.UsualStores(synth.DefaultBuses), RampMinutes: demo.Period.Minutes()})
 			if err != nil {
 				return err
 			}

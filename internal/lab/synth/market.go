@@ -12,12 +12,12 @@ const (
 	metered = 0.1
 )
 
-// addRampRates gives each unit its technology's rate. It draws no random numbers, so the
+// addRampRates gives each unit its technology's rate, times a factor. It draws no random numbers, so the
 // grid and its day are the same with ramp rates as without.
-func (b *builder) addRampRates() {
+func (b *builder) addRampRates(speed float64) {
 	for i := range b.Gens {
 		g := &b.Gens[i]
-		rate := max(round(b.kinds[i].ramp*g.MaxMW, 2), 0.01)
+		rate := speed * max(round(b.kinds[i].ramp*g.MaxMW, 2), 0.01)
 		g.RampUp, g.RampDown = rate, rate
 	}
 }

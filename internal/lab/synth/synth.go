@@ -54,6 +54,9 @@ type Options struct {
 	Reserves bool
 	// Stores is how many batteries to add. It needs Ramps or Market, and changes nothing else.
 	Stores int
+	// RampMinutes is for a pool on a fast clock, whose stores need that to be its period. The ramp rates are scaled to
+	// it, so that a unit can move as far in an interval. The default is 5.
+	RampMinutes float64
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -117,7 +120,9 @@ func build(opts Options) (*builder, error) {
 	var market grid.Market
 	if opts.Ramps || opts.Market {
 		market = grid.DefaultMarket()
-		b.addRampRates()
+		usualMinutes := market.RampMinutes
+		market.RampMinutes = cmp.Or(opts.RampMinutes, usualMinutes)
+		b.addRampRates(usualMinutes / market.RampMinutes)
 	}
 	if opts.Losses {
 		if err := b.addLosses(&market); err != nil {

@@ -128,6 +128,13 @@ func (p *plans) noteInputs(interval uint64, in grid.Inputs) {
 	for _, o := range in.Reserves {
 		note(grid.GenKind, o.Gen, fmt.Sprint("reserve of product ", o.Product), figure("%g MW", o.MW), figure("$%g/MWh", o.Price))
 	}
+	for _, s := range in.Stores {
+		note(grid.GenKind, s.Gen, "figures as a store", figure("min_mwh %g", s.MinMWh), figure("max_mwh %g", s.MaxMWh),
+			figure("charge %g", s.Charge), figure("discharge %g", s.Discharge))
+	}
+	for _, w := range in.Worth {
+		note(grid.GenKind, w.Gen, "worth", "a curve")
+	}
 	for _, o := range in.Outages {
 		note(grid.BranchKind, o.Branch, "status", status(&o.InService))
 	}

@@ -48,7 +48,7 @@ type Signed struct {
 // and the first such fault is returned: the rest of the region must not sit out for it. Offer never changes data.
 func Offer(data *grid.Region, rules Rules, interval uint64, last map[int]Signed) (_ *grid.Region, fault error) {
 	if len(data.Stores) == 0 {
-		return data, nil
+		return data, checkStillStores(data, last)
 	}
 	next := *data
 	next.Gens, next.Reserves, next.Stored = slices.Clone(data.Gens), slices.Clone(data.Reserves), nil
@@ -65,7 +65,21 @@ func Offer(data *grid.Region, rules Rules, interval uint64, last map[int]Signed)
 		}
 		next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own})
 	}
-	return &next, fault
+	if fault != nil {
+		return &next, fmt.Errorf("a store is bid at 0 MW: %w", fault)
+	}
+	return &next, checkStillStores(data, last)
+}
+
+// checkStillStores names a generator that was last dispatched as a store, and that no input now calls one.
+// Its operator may mean that. But it may have taken the generator over, or have trimmed a file too far.
+func checkStillStores(data *grid.Region, last map[int]Signed) error {
+	for _, g := range data.Gens {
+		if _, was := last[g.ID]; was && data.Store(g.ID) == nil {
+			return fmt.Errorf("generator %d was last dispatched as a store, but no input says that it is one, so its energy does not limit it", g.ID)
+		}
+	}
+	return nil
 }
 
 // A store is one that has an energy in some interval.

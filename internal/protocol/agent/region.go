@@ -32,7 +32,7 @@ type ownRegion struct {
 	reader    contingency.Reader
 	outlier   string // the figure that the operator was last warned of
 	unkept    string // likewise, the limits on interfaces
-	idled     string // likewise, why a store is idle
+	store     string // likewise, what is wrong with a store
 }
 
 // open starts the optimiser on an interval's inputs. decision has the dispatch in force, and may be nil.
@@ -48,9 +48,9 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if err := roster.CheckCompensation(r.self.ID, it.inputs.Lines); err != nil {
 		return nil, nil, fmt.Errorf("%w: mend the reactances, or enrol again", err)
 	}
-	var idled error
-	it.offered, idled = storage.Offer(it.inputs, roster.Settings.StoreRules(), it.number, stores)
-	r.warnOfIdled(idled)
+	var storeFault error
+	it.offered, storeFault = storage.Offer(it.inputs, roster.Settings.StoreRules(), it.number, stores)
+	r.warnOfStore(storeFault)
 	if err := it.inputs.CheckPickup(roster.Settings.Market.Contingencies); err != nil {
 		return nil, nil, err
 	}
@@ -107,12 +107,12 @@ func (r *ownRegion) warnOfOutlier() {
 	r.outlier = figure
 }
 
-// warnOfIdled tells the operator, once, why a store cannot be bid.
-func (r *ownRegion) warnOfIdled(why error) {
-	if why != nil && why.Error() != r.idled {
-		r.event(machine.Event{Kind: machine.Trouble, Detail: "a store is bid at 0 MW: " + why.Error()})
+// warnOfStore tells the operator, once, why a store is not bid as one.
+func (r *ownRegion) warnOfStore(fault error) {
+	if fault != nil && fault.Error() != r.store {
+		r.event(machine.Event{Kind: machine.Trouble, Detail: fault.Error()})
 	}
-	r.idled = fmt.Sprint(why)
+	r.store = fmt.Sprint(fault)
 }
 
 // warnOfUnkept tells the operator, once, of limits that bind nothing under the pool's map of interfaces.

@@ -43,10 +43,11 @@ func StateAfter(o *signed.Outcome) State {
 
 // Totals sum up one region, or the whole pool.
 type Totals struct {
-	GenerationMW float64 `json:"generation_mw"`
-	LoadMW       float64 `json:"load_mw"`           // served or not
-	NetExportMW  float64 `json:"net_export_mw"`     // with what HVDC links lose
-	LossMW       float64 `json:"loss_mw,omitempty"` // that the buses take
+	GenerationMW float64  `json:"generation_mw"`
+	LoadMW       float64  `json:"load_mw"`              // served or not
+	NetExportMW  float64  `json:"net_export_mw"`        // with what HVDC links lose
+	LossMW       float64  `json:"loss_mw,omitempty"`    // that the buses take
+	StoredMWh    *float64 `json:"stored_mwh,omitempty"` // nil if no store has an energy
 	// HeadroomMW is by the regions' own word. An absent one has none, since no dispatch can call on it.
 	// Only SumUnder gives it.
 	HeadroomMW float64 `json:"headroom_mw"`
@@ -156,6 +157,9 @@ func (t *Totals) add(part *dispatch.Part) {
 	}
 	for _, s := range part.Listing.Sums {
 		t.OverloadMW += s.OverMW
+	}
+	for _, e := range out.Energies {
+		t.StoredMWh = new(round(*cmp.Or(t.StoredMWh, new(0.0))+e.MWh, 1e6))
 	}
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH + part.Listing.HVDC.CostPerH(part.Region)

@@ -31,6 +31,8 @@ const columns = [
   numeric('Owes, $/h', (r) => r.settlement, signed),
 ];
 
+const storeColumns = [columns[0], numeric('Stored, MWh', (r) => r.stored_mwh, (x) => number(x, 1))];
+
 function record(s) {
   const roster = known.roster?.of({ summary: s });
   return [
@@ -65,6 +67,8 @@ export function interval(main, n) {
   const drawViolations = sortable(violations, violationColumns, { by: 3, most: 8 });
   const reserves = h('section.panel.across', { id: 'requirements' });
   const drawReserves = sortable(reserves, requirementColumns, { by: 5, most: 8 });
+  const stores = h('section.panel.across', { id: 'stores' });
+  const drawStores = sortable(stores, storeColumns, { by: 1, most: 5 });
   const awaited = h('section.panel.across', { id: 'waits' });
   const drawWaits = waits(awaited, n);
   let drawn = {};
@@ -84,7 +88,7 @@ export function interval(main, n) {
     if (!awaited.hidden) drawWaits(known.roster?.of(value));
     if (drawn.value === value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     const violated = violationsIn(value.market);
-    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, reserves, awaited, regions);
+    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, reserves, stores, awaited, regions);
     drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
@@ -102,7 +106,11 @@ export function interval(main, n) {
     const limits = bindingIn(market);
     if (limits.length > 0) drawBinding(heading('Binding limits', number(limits.length)), limits);
     else patch(binding, bindingLines(market));
-    drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions.map((r) => ({ ...r, roster, at: s.pending ? undefined : n })) ?? []);
+    const rows = market?.regions.map((r) => ({ ...r, roster, at: s.pending ? undefined : n })) ?? [];
+    const storing = rows.filter((r) => r.stored_mwh !== undefined);
+    stores.hidden = storing.length === 0;
+    drawStores(heading('Stores', `${number(market?.summary.totals?.stored_mwh ?? 0, 1)} MWh · a held region’s are as it last signed them, and may have run out since`), storing);
+    drawRegions(heading('Regions', `${count(rows.length, 'region')} · settle on what each owes; inside prices are its operator’s own`), rows);
     map.show(roster, market, new Map(), 'No dispatch was in force.');
   };
 }

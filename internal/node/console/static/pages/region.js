@@ -5,7 +5,7 @@ import { get, now, ownRegion } from '../api.js';
 import { empty, foreign, h, heading, loading, patch, tag } from '../dom.js';
 import { count, dollars, duration, megawatts, number, priced, signed } from '../format.js';
 import { inputs, links, payments } from '../panels/agent.js';
-import { busColumns, generatorColumns, generatorRows, tieColumns } from '../panels/equipment.js';
+import { busColumns, generatorColumns, generatorRows, isStore, storeColumns, tieColumns } from '../panels/equipment.js';
 import { headroom, headroomTrend } from '../panels/headroom.js';
 import { limitColumns, lineColumns, linkColumns, matching, outageColumns, outages, ownLimits, withLimits } from '../panels/lines.js';
 import { awardColumns } from '../panels/reserves.js';
@@ -59,7 +59,7 @@ export function region(main) {
   const find = h('input', { type: 'search', placeholder: 'Find a line, bus or generator', 'aria-label': 'Find equipment by number or name', size: 30 });
   const title = h('div.title', name, h('span.quiet', 'No other page shows these loads and offers'), find);
   const stacks = {
-    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'awards', 'hvdc', 'ties', 'lines'],
+    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'stores', 'awards', 'hvdc', 'ties', 'lines'],
     'div.stack.left': ['buses', 'outages', 'links'],
     'div.stack.right': ['headroom', 'inputs', 'payments'],
   };
@@ -73,6 +73,7 @@ export function region(main) {
     hvdc: sortable(boxes.hvdc, linkColumns, { by: 3, most: 6 }),
     outages: sortable(boxes.outages, outageColumns, { by: 2, most: 6 }),
     generators: sortable(boxes.generators, generatorColumns, { by: 2, most: 10 }),
+    stores: sortable(boxes.stores, storeColumns, { by: 3, most: 8 }),
     ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
     buses: sortable(boxes.buses, busColumns, { by: 4, most: 8 }),
   };
@@ -92,7 +93,7 @@ export function region(main) {
     const limits = ownLimits(d);
     const generators = generatorRows(d);
     const awards = d.in_force?.reserves?.map((a) => ({ ...a, roster: known.roster })) ?? [];
-    const rows = { ...d, generators, awards, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
+    const rows = { ...d, generators, stores: generators.filter(isStore), awards, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
     const draw = (id, label, none, aside) => {
       const found = matching(find.value, rows[id]);
       if (found.length > 0) tables[id](heading(label, found.length < rows[id].length ? `${number(found.length)} of ${number(rows[id].length)} match` : aside), found);
@@ -113,6 +114,8 @@ export function region(main) {
       d.lines.some((l) => l.flow_mw === undefined) ? flowsLater : 'a positive flow runs from the first bus to the second']);
     draw('outages', 'Outages', 'Everything is in service.', 'as dispatched');
     draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), ' · in MW and $/MWh', since && ` · ${since}`]);
+    boxes.stores.hidden = rows.stores.length === 0;
+    draw('stores', 'Stores', '', d.in_force?.covered > 0 && `energy as interval ${d.in_force.covered} opened`);
     draw('ties', 'Ties', 'The region has no tie.', d.totals && d.ties.some((t) => t.in_service && t.export_mw === undefined)
       ? flowsLater : 'a positive flow is an export');
     const buses = new Map(d.buses.map((b) => [b.bus, b]));

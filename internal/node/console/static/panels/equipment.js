@@ -1,4 +1,4 @@
-// The columns of an operator's own generators, ties and buses.
+// The columns of an operator's own generators, stores, ties and buses.
 
 import { h, svg, tag } from '../dom.js';
 import { dollars, megawatts, number, signed } from '../format.js';
@@ -99,6 +99,27 @@ export const generatorColumns = [
   numeric('Max', (g) => g.pmax, power),
   { name: 'Ramp window', value: (g) => g.high_mw - g.low_mw, kind: 'figure', cell: (g) => (ramped(g) ? `${power(g.low_mw)} to ${power(g.high_mw)}` : '–') },
   { name: 'Curve', value: (g) => g.curve?.at(-1).price, cell: offerCurve },
+];
+
+// storeState says what a store is doing, or why it can do no more.
+function storeState(s) {
+  if (s.mwh === undefined) return tag('warn', 'No reading: idle');
+  if (s.held) return tag('warn', 'Held: its energy is no longer followed');
+  if (!s.in_service) return tag('plain', 'Out of service');
+  if (Math.abs(s.mw) > nearMW) return s.mw > 0 ? 'Discharging' : 'Charging';
+  return s.mwh < s.min_mwh + nearMW ? 'Empty' : s.mwh > s.max_mwh - nearMW ? 'Full' : 'Idle';
+}
+
+export const isStore = (g) => g.mwh !== undefined || g.max_mwh !== undefined;
+
+export const storeColumns = [
+  { ...generatorColumns[0], name: 'Store' },
+  numeric('Set point, MW', (s) => s.mw, (x) => signed(x, 1)),
+  { name: 'State', value: (s) => s.mw, cell: storeState },
+  numeric('Energy, MWh', (s) => s.mwh, power),
+  numeric('Min', (s) => s.min_mwh, power),
+  { name: 'Charge', value: (s) => s.mwh / s.max_mwh, cell: (s) => s.max_mwh !== undefined && bar(0, s.max_mwh, 0, s.mwh, s.min_mwh) },
+  numeric('Max', (s) => s.max_mwh, power),
 ];
 
 // These two are of a line or a tie, whose flow is under a key.

@@ -1,0 +1,28 @@
+package document
+
+import (
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+func TestAnExportShowsUpAFalseEnergyOrCostOfAdders(t *testing.T) {
+	p := pooltest.WithAStore()
+	part, bid := p.Open().Save().Parts[0], &Bid{Region: 1, Interval: 1, Data: p.Regions[0]}
+	for want, lie := range map[string]func(*model.Outputs){
+		"":                             func(*model.Outputs) {},
+		"did not sign the 25.0":        func(o *model.Outputs) { o.Energies = []model.Energy{{Gen: 2, MWh: 26}} },
+		"that it read for generator 2": func(o *model.Outputs) { o.Energies = nil },
+		"did not bid as a store":       func(o *model.Outputs) { o.Energies = []model.Energy{{Gen: 1, MWh: 5}, {Gen: 2, MWh: 25}} },
+		"worths give $125.00/h":        func(o *model.Outputs) { o.AdderPerH++ },
+	} {
+		signed := part
+		lie(&signed.Outputs)
+		err := bid.checkStores(&signed, p.Pool.Current().Settings.StoreRules())
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
