@@ -294,6 +294,7 @@ paths:
           and its parts `Energy`, `Congestion` and `Loss`. Where the dispatch has no parts, `Energy` is the pool's `mean_lmp`, and `Loss` is 0.
         - `losses`: the `Bus` that names an island, its `MW` and its price of `Energy`.
         - `setpoints`: `Generator` and `MW`. The very last column, `Generator LMP`, is the own price of one that may be lost.
+        - `stores`: `Generator`, `MW`, and `MWh`, which is its energy as the `Source Interval` opened.
         - `reserves`: `Generator`, `Product`, `MW` and `Price`.
         - `obligations`: `Zone`, `Product` and `MW`.
         - `requirements`: `Zone`, `Product`, `Required MW`, `Awarded MW`, `Held MW`, `Short MW` and `Shadow Price`.
@@ -318,9 +319,9 @@ paths:
         would take for a formula has `'` before it.
 
         Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
-        `Branches Watched` and `Inputs Commitment`, which are empty before format 3, `Unguarded` and `Reserve Settlement`.
+        `Branches Watched` and `Inputs Commitment`, which are empty before format 3, `Unguarded`, `Reserve Settlement` and `Adder Cost`.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements, losses]}}
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements, losses, stores]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
@@ -782,7 +783,9 @@ components:
             type: object
             additionalProperties: false
             required: [gen, mw, region]
-            properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}, lmp: {type: number, description: "Its own price, if a named contingency loses it."}}
+            properties:
+              {gen: {type: integer}, mw: {type: number}, region: {type: integer}, lmp: {type: number, description: "Its own price, if a named contingency loses it."},
+               mwh: {type: number, description: "A store's energy as the interval that last covered its region opened. It is its operator's word, and is left out if it is not known."}}
         buses:
           type: array
           description: An undispatched region has only those of the stand-in or the gateways that it has enrolled. Before format 3 no absent region had any. A price away from a region's ties is its operator's own figure.
@@ -861,6 +864,7 @@ components:
                     network: {type: integer}
                     link: {type: integer}
                     mw: {type: number}
+              adder_cost: {type: number, description: "The part of its `cost` that its stores' worths make. Nobody is paid it."}
               loss_mw: {type: number, description: "What its buses take of the losses, or last took if it is absent. It is not in `load_mw`."}
               load_payment: {type: number, description: "The operator's own figure. Left out if the region has no prices."}
               generator_revenue: {type: number, description: "Likewise."}
@@ -1109,6 +1113,7 @@ components:
         load_mw: {type: number, description: Served or not.}
         net_export_mw: {type: number}
         loss_mw: {type: number}
+        stored_mwh: {type: number, description: "The sum of the stores' `mwh`. Left out if there is none."}
         settlement: {type: number, description: "What is owed to other regions, in $/h: the figure to settle on."}
         cost: {type: number}
         load_payment: {type: number}

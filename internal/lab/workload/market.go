@@ -83,6 +83,15 @@ func setProducts(m *grid.Market, value json.RawMessage) error {
 	if err := strictjson.Unmarshal(value, &products); err != nil || len(products) == 0 {
 		return err
 	}
+	var stated []struct {
+		HoldMinutes *float64 `json:"hold_minutes"`
+	}
+	_ = json.Unmarshal(value, &stated) // it has just been read
+	for i, p := range stated {
+		if p.HoldMinutes != nil && *p.HoldMinutes == 0 {
+			return fmt.Errorf("product %d: its hold_minutes are 0, but must be above 0, or be left out", i+1)
+		}
+	}
 	if len(m.Products) > 0 && products[0].Direction == grid.Down {
 		return errors.New("the case's own reserves are upward, and are for product 1: list an upward product first")
 	}

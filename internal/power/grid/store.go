@@ -64,14 +64,11 @@ func (s Store) number() int { return s.Gen }
 // Store returns what the inputs say of a generator as a store, or nil.
 func (r *Region) Store(gen int) *Store { return find(r.Stores, gen) }
 
-// Validate checks the setting's values, though not that its generator exists.
+// Validate checks each of the setting's values, though not that its generator exists. Check sees that they go together.
 func (s StoreSetting) Validate() error {
-	lowMWh, highMWh := *cmp.Or(s.MinMWh, new(0.0)), *cmp.Or(s.MaxMWh, new(float64(MaxMWh)))
+	lowMWh, highMWh := *cmp.Or(s.MinMWh, new(0.0)), *cmp.Or(s.MaxMWh, new(0.0))
 	err := cmp.Or(checkAmount("min_mwh", lowMWh, MaxMWh), checkAmount("max_mwh", highMWh, MaxMWh),
 		checkEfficiency("charge", s.Charge), checkEfficiency("discharge", s.Discharge))
-	if err == nil && lowMWh > highMWh {
-		err = fmt.Errorf("min_mwh %g is above max_mwh %g", lowMWh, highMWh)
-	}
 	return About("generator", s.Gen, err)
 }
 
@@ -106,18 +103,23 @@ func (w Worth) Validate() error {
 	return nil
 }
 
+// ErrNoStore is the one fault that only a reading or a worth can bring about.
+var ErrNoStore = errors.New("it has a reading or a worth, but is not a store by then: give its min_mwh, max_mwh, charge and discharge under stores")
+
 // Check says why a store cannot be bid with its generator's limits, if it cannot.
 func (s Store) Check(g *Gen) error {
 	var err error
 	switch {
 	case s.StoreSetting == StoreSetting{Gen: s.Gen} && (s.ReadingMWh != nil || s.Worth != nil):
-		err = errors.New("it has a reading or a worth, but is not a store by then: give its min_mwh, max_mwh, charge and discharge under stores")
+		err = ErrNoStore
 	case s.MinMWh == nil || s.MaxMWh == nil || s.Charge == nil || s.Discharge == nil:
 		err = errors.New("a store's first entry needs all of min_mwh, max_mwh, charge and discharge")
+	case *s.MinMWh > *s.MaxMWh:
+		err = fmt.Errorf("min_mwh %g is above max_mwh %g", *s.MinMWh, *s.MaxMWh)
 	case g.MinMW > 0 || g.MaxMW < 0:
 		err = fmt.Errorf("its limits are %g to %g MW, but a store's must allow 0 MW", g.MinMW, g.MaxMW)
 	}
-	return cmp.Or(About("generator", s.Gen, err), s.Validate())
+	return About("generator", s.Gen, err)
 }
 
 // CheckOffered is Check for a generator as its operator gave it, before any offer cap has added a point to its curve.

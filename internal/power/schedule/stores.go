@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -197,7 +198,11 @@ func (s *Schedule) checkStores(c *grid.Case, files source) error {
 			}
 			return nil
 		}
-		for _, f := range []csvfile.Format{storesCSV, offersCSV, curvesCSV, energyCSV, worthCSV} {
+		suspects := []csvfile.Format{storesCSV, offersCSV, curvesCSV}
+		if errors.Is(fault.Err, grid.ErrNoStore) {
+			suspects = []csvfile.Format{energyCSV, worthCSV}
+		}
+		for _, f := range suspects {
 			if err := files(f.Naming(c.Names.Directory()), blame); err != nil {
 				return err
 			}
