@@ -69,9 +69,10 @@ const randomRegion = 7
 
 func vaultConfig() *vault.Config {
 	regions := []int{randomRegion}
+	alone := pool.Voters{All: []pool.Voter{{Party: pool.Agent(randomRegion), Halves: pool.WholeVote}}, Needed: pool.WholeVote}
 	return &vault.Config{
 		Version: 1, Replicas: []int{1, 2, 3}, Regions: regions, Beat: time.Second, Period: 30 * 24 * time.Hour, QuotaBytes: 64 << 20,
-		Quorums: func(int) []vault.Quorum { return []vault.Quorum{{Regions: regions, Needed: 1}} },
+		Quorums: func(int) []pool.Voters { return []pool.Voters{alone} },
 		Sign:    func(vault.Signed) pool.Signature { return pool.Signature{} },
 		Verify:  func(pool.Party, uint64, pool.Hash, pool.Signature) bool { return true },
 	}

@@ -100,29 +100,33 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 		return
 	}
 	p.news, p.counted = false, own
-	// echoedBy is the newest number that so many of the members have echoed, with at least that memory.
-	echoedBy := func(members []*pool.Member, count int, least Memory) uint64 {
-		var numbers []uint64
-		for _, m := range members {
-			if e := p.echoes[m.Party]; e.number > p.passed && e.memory >= least && own.Covers(e.progress) {
-				numbers = append(numbers, e.number)
+	// echoed gives the number that a voter has echoed, with at least that memory.
+	echoed := func(least Memory) func(pool.Party) uint64 {
+		return func(voter pool.Party) uint64 {
+			if e := p.echoes[voter]; e.number > p.passed && e.memory >= least && own.Covers(e.progress) {
+				return e.number
 			}
-		}
-		slices.Sort(numbers)
-		if len(numbers) < count {
 			return 0
 		}
+	}
+	replicas := func(count int, least Memory) uint64 {
+		var numbers []uint64
+		for _, m := range r.Replicas {
+			numbers = append(numbers, echoed(least)(m.Party))
+		}
+		slices.Sort(numbers)
 		return numbers[len(numbers)-count]
 	}
-	majority := func(least Memory) uint64 { return echoedBy(r.Replicas, r.Majority(), least) }
-	passed := min(echoedBy(r.Replicas, len(r.Replicas), Blank), majority(Kept))
+	majority := func(least Memory) uint64 { return replicas(r.Majority(), least) }
+	passed := min(replicas(len(r.Replicas), Blank), majority(Kept))
 	if p.agentsAsked > max(passed, p.passed) {
-		quorum := echoedBy(r.Agents, r.Quorum(), Kept)
+		agents := r.Voters()
+		quorum := agents.Reached(echoed(Kept))
 		byAgents := min(quorum, majority(Blank))
 		// Disks that look whole are not old if they are anchored, or if every quorum has an agent that agrees with them.
-		inEveryQuorum := echoedBy(r.Agents, len(r.Agents)-r.Quorum()+1, Kept)
+		inEveryQuorum := agents.InEveryQuorum().Reached(echoed(Kept))
 		notOld := max(majority(Anchored), min(majority(Kept), inEveryQuorum))
-		byReplicas := min(echoedBy(r.Agents, r.Quorum(), Blank), notOld)
+		byReplicas := min(agents.Reached(echoed(Blank)), notOld)
 		passed, p.byAgents = max(passed, byAgents, byReplicas), max(p.byAgents, quorum)
 	}
 	if passed > p.passed {

@@ -52,22 +52,17 @@ func (c *retransmitter) answerLulls() {
 
 // quietSince is the newest probe that a quorum of the agents have echoed with no round of the open interval signed.
 func (c *retransmitter) quietSince() uint64 {
-	var echoes []uint64
-	for index := range c.it.roster.Agents {
-		s := c.agentStatus(index)
-		if s.Blank() { // it does not know what it has signed
-			continue
-		}
+	return c.it.roster.Voters().Reached(func(voter pool.Party) uint64 {
+		s := &c.link(voter.ID).agentStatus
 		quiet := s.Committed+1 < c.it.number || s.Committed+1 == c.it.number && s.Signed == 0
-		if quiet && s.Echo <= c.prober.Newest() { // a higher number is from before this replica started
-			echoes = append(echoes, s.Echo)
+		switch {
+		case s.Blank(): // it does not know what it has signed
+			return 0
+		case !quiet || s.Echo > c.prober.Newest(): // a higher number is from before this replica started
+			return 0
 		}
-	}
-	slices.Sort(echoes)
-	if spare := len(echoes) - c.it.roster.Quorum(); spare >= 0 {
-		return echoes[spare]
-	}
-	return 0
+		return s.Echo
+	})
 }
 
 // canvass asks for the echoes that some question still needs.

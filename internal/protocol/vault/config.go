@@ -16,8 +16,8 @@ type Config struct {
 	Regions  []int          // in rising order
 	Former   []int          // the regions that have left
 	Tenures  map[int]Tenure // zero for a founder whose vault has never been given a new start
-	// Quorums has one for each roster, from that version to the newest.
-	Quorums func(since int) []Quorum
+	// Quorums has one for each roster, from that version to the newest. Those that have since left are neither listed nor needed.
+	Quorums func(since int) []pool.Voters
 
 	// Beat is how long the last replica is waited for. Every other wait is counted in beats.
 	Beat       time.Duration
@@ -45,12 +45,6 @@ type Tenure struct {
 	Entry Ref    // the entry that the vault goes on from, in place of those notes, or zero
 }
 
-// A Quorum is so many of one roster's agents. Those that have since left are neither listed nor needed.
-type Quorum struct {
-	Regions []int
-	Needed  int
-}
-
 // NewConfig returns a party's view of a pool.
 func NewConfig(p *pool.Pool, self pool.Party, beat time.Duration, sign func(Signed) pool.Signature) Config {
 	newest, settings := p.Newest(), p.Current().Settings.Vault
@@ -59,19 +53,18 @@ func NewConfig(p *pool.Pool, self pool.Party, beat time.Duration, sign func(Sign
 		Tenures: tenures(p), Beat: beat, Period: settings.Period(), QuotaBytes: settings.QuotaBytes(),
 		Sign: sign, Era: uint64(max(len(p.Eras(self)), 1) - 1),
 	}
-	hasLeft := func(region int) bool { return newest.Member(pool.Agent(region)) == nil }
+	hasLeft := func(party pool.Party) bool { return newest.Member(party) == nil }
 	for _, a := range p.Amendments {
 		for _, region := range a.Remove {
-			if hasLeft(region) && !slices.Contains(cfg.Former, region) {
+			if hasLeft(pool.Agent(region)) && !slices.Contains(cfg.Former, region) {
 				cfg.Former = append(cfg.Former, region)
 			}
 		}
 	}
-	cfg.Quorums = func(since int) (all []Quorum) {
+	cfg.Quorums = func(since int) (all []pool.Voters) {
 		for version := since; version <= newest.Version; version++ {
 			r, _ := p.Version(version)
-			stayed := slices.DeleteFunc(ids(r.Agents), hasLeft)
-			all = append(all, Quorum{stayed, r.Quorum() - (len(r.Agents) - len(stayed))})
+			all = append(all, r.Voters().Without(hasLeft))
 		}
 		return all
 	}

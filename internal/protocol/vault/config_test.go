@@ -74,8 +74,14 @@ func TestARotationKeepsAVaultButARegionThatComesBackStartsEmpty(t *testing.T) {
 	p.Rotate(pool.Agent(1))
 	left, _ := amend(p, pool.Amendment{Remove: []int{2}})
 	cfg := vault.NewConfig(left, pool.Agent(1), 0, nil)
-	stayed := []int{1, 3, 4}
-	if q := cfg.Quorums(2); !reflect.DeepEqual(q, []vault.Quorum{{stayed, 2}, {stayed, 3}}) || !slices.Equal(cfg.Former, []int{2}) {
+	stayed := func(keys ...int) (all []pool.Voter) {
+		for i, region := range []int{1, 3, 4} {
+			all = append(all, pool.Voter{Party: pool.Agent(region), Key: keys[i], Halves: pool.WholeVote})
+		}
+		return all
+	}
+	want := []pool.Voters{{All: stayed(0, 2, 3), Needed: 2 * pool.WholeVote}, {All: stayed(0, 1, 2), Needed: 3 * pool.WholeVote}}
+	if q := cfg.Quorums(2); !reflect.DeepEqual(q, want) || !slices.Equal(cfg.Former, []int{2}) {
 		t.Errorf("the quorums are %v, and %v have left", q, cfg.Former)
 	}
 	p.Readmit(2)

@@ -203,13 +203,8 @@ func (s *settler) echoedTick() uint64 {
 	}
 	echoed := uint64(math.MaxUint64)
 	for _, q := range s.cfg.Quorums(since) {
-		var ticks []uint64
-		for _, region := range q.Regions {
-			ticks = append(ticks, s.desks.byRegion[region].echoes.counted)
-		}
-		slices.Sort(ticks)
 		if q.Needed > 0 {
-			echoed = min(echoed, ticks[len(ticks)-q.Needed])
+			echoed = min(echoed, q.Reached(func(p pool.Party) uint64 { return s.desks.byRegion[p.ID].echoes.counted }))
 		}
 	}
 	return echoed

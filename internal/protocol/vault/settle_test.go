@@ -36,9 +36,9 @@ func TestAQuorumOfNewMembersCannotHideWhatTheOldOnesMarked(t *testing.T) {
 	s.replicas[2].disk = newMemory()
 	s.replicas[2].start()
 
-	founders := Quorum{s.cfg.Regions, 3}
+	founders := quorumOf(s.cfg.Regions, 3)
 	s.cfg.Regions = []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
-	s.cfg.Quorums = func(since int) []Quorum { return []Quorum{founders, {s.cfg.Regions, 9}}[since-1:] }
+	s.cfg.Quorums = func(since int) []pool.Voters { return []pool.Voters{founders, quorumOf(s.cfg.Regions, 9)}[since-1:] }
 	s.amend()
 	for _, id := range s.cfg.Regions[4:] {
 		s.add(pool.Agent(id), 50*time.Millisecond)
@@ -58,7 +58,9 @@ func TestAQuorumOfNewMembersCannotHideWhatTheOldOnesMarked(t *testing.T) {
 
 func TestReplicasThatHaveAllHeardOfAnAmendmentNeedNoQuorumOfTheOldRoster(t *testing.T) {
 	s := newStage(t, 3, 4)
-	s.cfg.Quorums = func(since int) []Quorum { return []Quorum{{s.cfg.Regions, 4}, {s.cfg.Regions, 3}}[since-1:] }
+	s.cfg.Quorums = func(since int) []pool.Voters {
+		return []pool.Voters{quorumOf(s.cfg.Regions, 4), quorumOf(s.cfg.Regions, 3)}[since-1:]
+	}
 	s.agents[3].up = false
 	s.amend()
 	s.run(2*time.Second, nil)

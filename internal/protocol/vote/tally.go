@@ -17,7 +17,7 @@ type Tally struct {
 	roster *pool.Roster
 	digest pool.Hash
 
-	shares    map[int]bls.Share // by index
+	shares    map[int]bls.Share // by key: see pool.Voter
 	spoiled   map[int]bool
 	aggregate *signed.Aggregate
 }
@@ -73,7 +73,7 @@ func (t *Tally) Sum(indices []int) *signed.Aggregate {
 // Finding bad shares is slow. So the caller keeps a set of suspects from one
 // tally to the next, and their shares are used only if the rest are too few.
 func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *signed.Aggregate, bad []int) {
-	if t.aggregate != nil || len(t.shares) < t.roster.Quorum() {
+	if t.aggregate != nil || !t.enough(t.shares) {
 		return t.aggregate, nil
 	}
 	group, err := t.roster.RoundGroup()
@@ -83,7 +83,7 @@ func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *signed.Aggregate, b
 	trusted := maps.Clone(t.shares)
 	maps.DeleteFunc(trusted, func(index int, _ bls.Share) bool { return suspects[index] })
 	for _, shares := range []map[int]bls.Share{trusted, t.shares} {
-		if len(shares) < t.roster.Quorum() {
+		if !t.enough(shares) {
 			continue
 		}
 		signature, signers, failed := group.Aggregate(t.digest[:], shares)
@@ -91,10 +91,21 @@ func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *signed.Aggregate, b
 			delete(t.shares, index)
 			t.spoiled[index], suspects[index], bad = true, true, append(bad, index)
 		}
-		if signers.Count() >= t.roster.Quorum() {
+		if t.roster.HalvesIn(signers) >= t.roster.HalvesNeeded() {
 			t.aggregate = &signed.Aggregate{Signers: signers, Signature: signature}
 			break
 		}
 	}
 	return t.aggregate, bad
+}
+
+func (t *Tally) enough(shares map[int]bls.Share) bool {
+	lacking := t.roster.HalvesNeeded()
+	if pool.WholeVote*len(shares) < lacking { // this is asked for each share that comes
+		return false
+	}
+	for key := range shares {
+		lacking -= t.roster.HalvesOf(key)
+	}
+	return lacking <= 0
 }
