@@ -67,10 +67,13 @@ A pool has *n* regions and a quorum of *q*. What the further searches added or c
 | Every replica lies, 3 ballots | 435,634 | one outcome |
 | Sightings, 2 standbys seated under a replica with an old disk | 1,031,550 | one header |
 | Notices, 3 standbys, one turn | 22,562 | true, stand, and the pool goes on |
+| Notices, 1 or 3 standbys, two turns, no agent restarts | 15,136,672; 15,526,044 | the same |
 | Notices, 3 standbys, two turns, every replica's key stolen | 80,099 | one outcome |
 | Three intervals: enrol three standbys, then remove two | 11,872 | one outcome, fresh probes |
 | 2 runs, 3 writes, 2 intervals | 2,115,846 | no input or bid lost |
 | The trigger, two faults and a liar, up to six claims | 256,304 | no move undeserved, and a fit copy speaks |
 | The seal's wait, with slow gossip | 221,033 | twelve message delays at most |
+
+Notices with a standby, two turns and restarts outgrew 7 GB, and were not searched to the end.
 
 Votes, seats, inputs and the trigger are separate models. `waiting` bounds the wait, but does not show that the replicas charge nobody for it.

@@ -11,7 +11,7 @@
 //     Those rosters go back to the one that the newest outcome was made under. A standby that has been removed
 //     comes back only with a new key.
 //   - The probe. A replica that is behind cannot know whether a standby has been seated since. So it counts each
-//     copy for the lesser of its two weights.
+//     region for the lesser of what its echoes would weigh either way.
 package seating
 
 import (
@@ -152,8 +152,8 @@ func (c *config) probesAreFresh(s *state) bool {
 		// It may have a lock on the next outcome, and that will do if there is none after.
 		mayShow := min(holds+1, s.committed-1)
 		for version := s.outcomes[holds].version; version <= s.newest; version++ {
-			w := c.probeWeights(version, s.outcomes[holds].version)
-			if w.of(func(i int) bool { return s.voters[i].version <= version && s.voters[i].confirmed <= mayShow }) >= quorum {
+			echoes := func(i int) bool { return s.voters[i].version <= version && s.voters[i].confirmed <= mayShow }
+			if c.probeCounts(version, s.outcomes[holds].version, echoes) >= quorum {
 				return false
 			}
 		}
@@ -161,18 +161,19 @@ func (c *config) probesAreFresh(s *state) bool {
 	return true
 }
 
-func (c *config) probeWeights(version, before uint8) (w weights) {
+func (c *config) probeCounts(version, before uint8, echoes func(voter int) bool) (halves int) {
 	own, later := c.seats(version, before), c.seats(version, version)
 	switch {
 	case c.is("PROBE_BY_OWN_SEATS"):
-		return own
+		later = own
 	case c.is("PROBE_BY_NEW_SEATS"):
-		return later
+		own = later
 	}
-	for i := range w {
-		w[i] = min(own[i], later[i])
+	for region := range regions {
+		ofRegion := func(i int) bool { return i/copies == region && echoes(i) }
+		halves += min(own.of(ofRegion), later.of(ofRegion))
 	}
-	return w
+	return halves
 }
 
 // Start implements search.Model.
