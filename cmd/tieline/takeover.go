@@ -18,7 +18,9 @@ func standbyCommand() *cobra.Command {
 		Short: "Make a copy of an agent's folder for a backup control centre",
 		Long: `Copy an agent's keys, tokens and settings to a new folder, which only 'tieline takeover'
 can start. Keep it as safe as DIR. Make a new one after each rotation, consent and
-amendment.`,
+amendment.
+
+After the first, restart the agent in DIR. It then seals no bid that the standby would lack.`,
 		Example: "  tieline standby north /media/safe/north",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -33,6 +35,9 @@ amendment.`,
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is a standby of %s. To move there, run: tieline takeover %[1]s\n", args[1], party.Config.Party)
+			if err == nil && party.Site == (folder.Site{}) { // as it was before
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "If the agent in %s is running, restart it, so that it seals no bid which the standby would lack.\n", args[0])
+			}
 			return err
 		},
 	}

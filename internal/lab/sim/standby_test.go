@@ -220,3 +220,63 @@ func TestStandbysThatTakeOverBehindAPartitionSaveNoSecondDispatch(t *testing.T) 
 		}
 	})
 }
+
+// An agent takes a change just as an interval opens, and loses its power as its seal leaves. Its writes reach the replicas late.
+func TestAStandbyHasEveryChangeInABidThatWasSealed(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, knowsOfStandby bool) {
+		p := newStandbyPool(t, 3)
+		n, settings := p.agents[0], p.pool.Current().Settings
+		p.changeCopies(n, &otherCopy{n.disk, vault.Copy{Copied: knowsOfStandby}})
+		p.idle(settings.Opening(2).Sub(epoch.Add(p.now)) - limits.Retry)
+		p.Desks = false // so that the desks make no change but this
+		delayed, sealed := true, false
+		p.sever(func(pk packet) bool {
+			share, is := pk.Message.(*message.Share)
+			sealed = sealed || is && share.Sealed && pk.From == n.party
+			return delayed && pk.From == n.party && ofVault(message.Name(pk.Message))
+		})
+		n.desk.change()
+		bid := n.desk.made
+		p.after(limits.SlowRegion, func() { delayed = false })
+		if !p.within(limits.PatienceOf(settings), func() bool { return sealed }) {
+			t.Fatal("it has not sealed")
+		}
+		p.changeCopies(n, newStandby())
+		if !p.within(limits.PatienceOf(settings), p.isReady(n)) {
+			t.Fatal("the standby has not taken over")
+		}
+		if has := n.desk.read >= bid; has != knowsOfStandby {
+			t.Errorf("the bid had change %d, and the standby reads %d", bid, n.desk.read)
+		}
+	})
+}
+
+// Every region's seal waits for a change. One party takes no part in the vaults, and does all else. It may be the leader.
+func TestNoOnePartyHasARegionLeftOutByTheWaitForItsVault(t *testing.T) {
+	longtest.Medium(t)
+	t.Parallel()
+	for liar := range 4 {
+		p := newStandbyPool(t, 3)
+		for _, n := range p.agents {
+			p.changeCopies(n, &otherCopy{n.disk, vault.Copy{Copied: true}})
+			p.within(limits.SlowRegion, p.isReady(n))
+		}
+		var excused []int
+		if p.hideVault(p.nodes[liar]); !p.nodes[liar].party.IsReplica() {
+			excused = []int{p.nodes[liar].party.ID}
+		}
+		const intervals = 4 // which is enough for lateness to add up to strikes
+		for interval := uint64(2); interval < 2+intervals; interval++ {
+			p.after(p.pool.Current().Settings.Opening(interval).Sub(epoch.Add(p.now))-time.Millisecond, func() {
+				for _, n := range p.agents {
+					n.desk.change()
+				}
+			})
+		}
+		p.savesTheNext(intervals, p.replicas[(liar+1)%3], excused...)
+		if p.result.Failure != nil {
+			t.Error(p.result.Failure)
+		}
+		t.Log(p.nodes[liar].party, "hides:", p.result.Reasons)
+	}
+}

@@ -11,13 +11,14 @@ import (
 	"tieline.dev/tieline/internal/node/rights"
 )
 
-// SiteFile says whether an agent's folder is the live one. A folder that has never taken part in a move has none.
+// SiteFile says whether an agent's folder is the live one. A folder that has never had a standby has none.
 const SiteFile = "site.json"
 
 // A Site is that file.
 type Site struct {
 	Standby bool   `json:"standby,omitempty"`
-	Term    uint64 `json:"term,omitempty"` // see vault.Copy
+	Term    uint64 `json:"term,omitempty"`   // see vault.Copy
+	Copied  bool   `json:"copied,omitempty"` // likewise
 }
 
 func (p *Party) loadSite() error {
@@ -39,9 +40,13 @@ func (p *Party) CheckLive() error {
 }
 
 // MakeStandby copies an agent's folder, but for its data and inputs, which a standby reads from the replicas.
+// It notes in the folder that this has a standby.
 func (p *Party) MakeStandby(dir string) error {
 	if p.Config.Party.IsReplica() {
 		return errors.New("only an agent has a standby: the other replicas stand in for one that is lost")
+	}
+	if err := p.loadSite(); err != nil {
+		return err
 	}
 	joined, err := p.LoadPool()
 	if err != nil {
@@ -73,7 +78,10 @@ func (p *Party) MakeStandby(dir string) error {
 	if err := SavePool(standby.PoolPath(), joined); err != nil {
 		return err
 	}
-	return standby.SaveConfig()
+	if err := standby.SaveConfig(); err != nil || p.Site != (Site{}) {
+		return err
+	}
+	return p.SaveSite(Site{Copied: true})
 }
 
 // lastingFiles lists what a standby takes as it is.

@@ -11,7 +11,11 @@ package vault
 type Copy struct {
 	Term   uint64
 	Moving bool // it is a standby that has been told to take over, and has no term yet
+	Copied bool // a standby has been made of it
 }
+
+// HasStandby reports whether another copy may take over from this one. One that has taken over has left such a copy behind.
+func (c Copy) HasStandby() bool { return c.Copied || c.Term != 0 }
 
 // term is 0 for a standby's claim. That names its own run as its term, but only so that the replicas take it.
 func (n Note) term() uint64 {

@@ -32,5 +32,10 @@ The likely cause, which was not traced, is that an interval opens while the agen
 
 ## A takeover after the seal
 
-This is open too. The seal does not wait for the replicas to confirm the bid's changes, so the write races with the loss of the machine. With syncs of 0.6 s, on busy cores, a standby still lacked the bid in 1 of 3 runs.
-The cures are to seal only once the write is confirmed, or to bid only confirmed changes. Neither was built. The first makes a dispatch wait for the vault. `TestASavedBidOpensThoughItHadAChangeThatWasNeverConfirmed` is expected to fail.
+The seal did not wait for the replicas to confirm the bid's changes, so the write raced with the loss of the machine. With syncs of 0.6 s, on busy cores, a standby still lacked the bid in 1 of 3 runs.
+The cures are to seal only once the write is confirmed, or to bid only confirmed changes. The second would move an input that has been accepted to a later interval.
+
+The first is built, for an agent whose folder has had a standby made of it: `TestAStandbyHasEveryChangeInABidThatWasSealed`. In `TestNoOnePartyHasARegionLeftOutByTheWaitForItsVault` every seal waits for four intervals, while each
+replica in turn, or an agent, takes no part in the vaults. Nobody else is left out. What the wait costs on real processes was not measured.
+
+It makes a dispatch wait for the vault, so a region with no standby goes without it. For that, `TestASavedBidOpensThoughItHadAChangeThatWasNeverConfirmed` is still expected to fail.
