@@ -185,18 +185,21 @@ func (s *surveyor) problem() (p rounds.Problem, ok bool) {
 	return p, len(missing) == 0
 }
 
-// lacks lists the agents that need a large survey, and can be sent it.
+// isAhead reports whether the skeleton is a new one that has been forecast, and no report has come to contradict.
+func (s *surveyor) isAhead() bool { return s.isNew && s.networks == nil }
+
+// lacks lists the agents that need a survey which is large or is sent ahead, and can be sent it.
 func (s *surveyor) lacks() (lacks []rounds.Lack) {
 	place, up := 0, make([]bool, len(s.it.roster.Replicas))
 	for i, m := range s.it.roster.Replicas {
 		if p := s.peers.find(m.Party); p != nil {
-			up[i] = s.peers.hears(p) && !p.status.Recovering
+			up[i] = s.isAhead() || s.peers.hears(p) && !p.status.Recovering // they may have only just started
 		} else {
 			place = i
 		}
 	}
 	for index, agent := range s.it.roster.Agents {
-		if c := s.change(index); c != nil && limits.LargeSurvey(s.it.roster, c.Bytes) {
+		if c := s.change(index); c != nil && (s.isAhead() || limits.LargeSurvey(s.it.roster, c.Bytes)) {
 			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: len(c.Survey().Packed), Rank: rounds.RankOf(place, up, index)})
 		}
 	}

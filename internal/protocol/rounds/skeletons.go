@@ -26,7 +26,9 @@ type Skeletons struct {
 type Change struct {
 	Equivalents []model.Equivalent
 	Bytes       int                    // of those, in an update
-	Survey      func() *message.Survey // has them in fewer
+	Survey      func() *message.Survey // has them in fewer, by their differences from the base's
+
+	base *message.Skeleton
 }
 
 // Add keeps a skeleton, unless it is nil.
@@ -65,7 +67,7 @@ func (ss *Skeletons) Change(s *message.Skeleton, held ...pool.Hash) *Change {
 	}
 	best := ss.since(s, nil)
 	for _, digest := range held {
-		if other := ss.since(s, ss.Find(digest)); other.Bytes < best.Bytes {
+		if other := ss.since(s, ss.Find(digest)); other.Bytes < best.Bytes || other.Bytes == best.Bytes && best.base == nil {
 			best = other
 		}
 	}
@@ -74,7 +76,7 @@ func (ss *Skeletons) Change(s *message.Skeleton, held ...pool.Hash) *Change {
 
 func (ss *Skeletons) since(s, base *message.Skeleton) *Change {
 	if ss.changes[base] == nil {
-		ss.changes[base] = &Change{s.Beyond(base), s.BytesBeyond(base), sync.OnceValue(func() *message.Survey { return s.ShortSince(base) })}
+		ss.changes[base] = &Change{s.Beyond(base), s.BytesBeyond(base), sync.OnceValue(func() *message.Survey { return s.ShortSince(base) }), base}
 	}
 	return ss.changes[base]
 }
