@@ -33,3 +33,6 @@ func AllWithin(bound float64, list []float64) bool {
 	}
 	return vectorWithin(bound, list[:whole]) && Within(bound, list[whole:]...)
 }
+
+// SameList reports whether two lists are one in memory.
+func SameList(a, b []float64) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }

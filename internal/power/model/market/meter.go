@@ -37,4 +37,7 @@ func NewMeter() *Meter { return &Meter{Limit: math.MaxInt64} }
 func (g *Meter) Add(count int64, eachNs float64) { g.Spent += time.Duration(float64(count) * eachNs) }
 
 // Exhausted reports whether the present call should give up.
-func (g *Meter) Exhausted() bool { return g.Spent >= g.Limit || g.Unwanted != nil && g.Unwanted.Load() }
+func (g *Meter) Exhausted() bool { return g.Spent >= g.Limit || g.Abandoned() }
+
+// Abandoned reports whether another goroutine has told it to.
+func (g *Meter) Abandoned() bool { return g.Unwanted != nil && g.Unwanted.Load() }

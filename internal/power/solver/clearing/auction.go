@@ -24,7 +24,7 @@ type auction struct {
 	// Its factor is that of the active rows' response to their multipliers: the sum, over the
 	// marginal offers, of slope times column times column', with damping on the diagonal.
 	*workspace
-	problem *market.Problem
+	pricer
 	point   *market.Point
 	factors *ShiftFactors
 	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
@@ -34,14 +34,11 @@ type auction struct {
 	allColumns    []column
 	listed        []*offer  // the shortlist, which has every marginal offer; see sprint.go
 	columns       []*column // of the shortlist
-	meanFactors   int       // how many shift factors an offer has
 	watchedOffers int       // how many of the nearest a sprint begins by watching
 	movers        []ramp    // scratch for search
 	bends         []float64 // likewise
 	surveyWork    int64
 	radius        float64 // how far a sprint may move prices without a look at the other offers
-
-	placings []*placing // by input
 
 	islands []*island // by balance, or nil for one that is not cleared apart
 
@@ -60,11 +57,14 @@ type auction struct {
 	clearedToMW      float64 // the worst breach, if nothing has changed since the last iterations ended; otherwise infinite
 	exact            bool    // lifts are measured with all their digits, which the first pass does without
 
-	last       *stride // nil unless the pattern is the same as then
-	softened   bool    // it has turned to easier markets
-	coasting   bool    // the step at hand takes a freeDirection
-	coasted    bool    // the last did, and went far
-	iterations int     // how many more it may take
+	last       *stride   // nil unless the pattern is the same as then
+	softened   bool      // it has turned to easier markets
+	trueSlopes []float64 // by bid, once it has
+	centreMW   []float64 // by bid: what the present one lies about
+	predicting bool      // the step at hand is that of predict, which no single offer may end
+	coasting   bool      // the step at hand takes a freeDirection
+	coasted    bool      // the last did, and went far
+	iterations int       // how many more it may take
 	// A sprint's guesses can undo its progress. Once it has used up its steps, the auction goes on without.
 	sprintSteps int
 }
@@ -75,6 +75,18 @@ type stride struct {
 	gain                float64
 }
 
+// A pricer works out offers' prices.
+type pricer struct {
+	problem     *market.Problem
+	placings    []*placing // by input
+	meanFactors int        // how many shift factors an offer has
+}
+
+// mayWork reports whether the market's work is under a limit, and its point still wanted.
+func (a *auction) mayWork(limit int64) bool {
+	return a.problem.Work < limit && !a.problem.Meter.Abandoned()
+}
+
 // eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
 // skip is nil if the prices must be rounded as a witness's are.
 func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
@@ -82,9 +94,9 @@ func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) boo
 }
 
 // priceSome is eachPrice for a list of so many offers.
-func (a *auction) priceSome(count int, at func(k int) *offer, prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
+func (a *pricer) priceSome(count int, at func(k int) *offer, prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
 	net := a.problem.Net(multipliers)
-	inMesh := make([][]float64, len(a.placings))
+	inMesh := make([][]float64, len(a.problem.In))
 	if skip != nil {
 		inMesh = a.meshPrices(prices, net)
 	}
@@ -104,7 +116,7 @@ func (a *auction) priceSome(count int, at func(k int) *offer, prices, multiplier
 				price = o.link.Earns(prices, net, multipliers)
 			case inMesh[input] != nil && own < a.placings[input].placed():
 				price = inMesh[input][a.placings[input].Buses[own]]
-			case !sameList(o.shiftFactors, last):
+			case !dense.SameList(o.shiftFactors, last):
 				price = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}
 			last = o.shiftFactors

@@ -93,7 +93,7 @@ type overload struct {
 const (
 	firstGap                   = 1e4
 	lastGap                    = 0.03      // at which the auction takes over
-	finishedGap, finishedWidth = 1e-3, 0.1 // the same for a barrier that finishes, and the width of the auction's first stage then
+	finishedGap, finishedWidth = 1e-5, 0.1 // the same for a barrier that finishes, and the width of the auction's first stage then
 	widthPerGap                = 10.0      // of the auction's first stage
 	limitWeight                = 3.0       // where a bid of 25 MW has 1
 	stallingGap, stalledShare  = 1e-2, 0.9 // see ends
@@ -120,7 +120,7 @@ func (s *ShiftFactors) frontsOf(m *market.Problem) []*front {
 
 func newBarrier(a *auction) *barrier {
 	m := a.problem
-	own := &auction{problem: m, offers: offersOf(m), meanFactors: a.meanFactors, placings: a.placings}
+	own := &auction{pricer: a.pricer, offers: offersOf(m)}
 	b := &barrier{auction: own, fronts: a.factors.frontsOf(m), parts: make([]part, len(m.In)), gap: firstGap,
 		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), capped: make([]float64, len(m.Rows)),
 		overOf: make([]*overload, len(m.Overloads))}
@@ -290,7 +290,7 @@ func (b *barrier) run(limit int64, endGap float64) bool {
 		return false
 	}
 	before, top := b.gap, b.fronts[len(b.fronts)-1]
-	for iteration := 0; iteration < barrierIterations && m.Work < limit; iteration++ {
+	for iteration := 0; iteration < barrierIterations && b.mayWork(limit); iteration++ {
 		ended := !b.finishing && b.ends(endGap, before)
 		if ended && b.worthFinishing(top.work+passWork) {
 			b.finishing, ended = true, false
@@ -332,9 +332,12 @@ func (b *barrier) ends(endGap, before float64) bool {
 
 // worthFinishing reports whether so many limits bind that the auction's steps are dear beside an iteration of so much work.
 // The barrier then goes on with steps that pass no bound. Those are short, but make its prices right to a tenth of a cent,
-// which spares the auction some hundreds of steps.
+// which spares the auction some hundreds of steps. It spares thousands where many islands have losses, since those are not cleared apart.
 func (b *barrier) worthFinishing(iterationWork int64) bool {
-	const sparedSteps, workPerCell, moreIterations = 200, 3, 12
+	const sparedSteps, moreIterations, manyLossy = 200, 12, 100
+	if len(b.problem.Lossy) >= manyLossy {
+		return true
+	}
 	var rows int64
 	for _, l := range b.limits[len(b.problem.Roots):] {
 		if l.price > l.mw && l.over.price > l.over.mw {

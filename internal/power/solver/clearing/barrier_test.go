@@ -108,6 +108,7 @@ func TestAnAuctionTurnsToTheBarrierOnceItHasSpentAsMuch(t *testing.T) {
 		for _, dear := range []bool{false, true} {
 			m.Work = 0
 			cold := newAuction(m, nil, NewShiftFactors())
+			cold.refactor(cold.awake)
 			fronts := cold.factors.frontsOf(m)
 			cold.surveyWork, fronts[len(fronts)-1].leastWork = 0, 10_000
 			if dear {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 )
 
@@ -43,15 +44,39 @@ func (c *cholesky) blank(size int) dense.Matrix {
 // decompose replaces that matrix by its factor. It gives each diagonal entry some damping, so no squared pivot can be
 // smaller than that. If one is, rounding has overtaken the damping, and decompose reports false.
 func (c *cholesky) decompose(damping func(diagonal float64) float64) (sound bool) {
+	const panel = 64 // rows that all the later ones take in together, on several cores
+	leasts := make([]float64, c.size)
+	for i := range leasts {
+		leasts[i] = damping(c.pivot(i))
+	}
+	sound = true
+	for first := 0; first < c.size; first += panel {
+		end := min(first+panel, c.size)
+		sound = c.decomposeRows(first, end, leasts) && sound
+		if left := c.size - end; left > 0 {
+			less := dense.Matrix{Stride: dense.StrideFor(left)}
+			held := zeroCells(panel * less.Stride)
+			less.Cells = *held
+			for k := range panel {
+				dense.AddScaled(less.Row(k, 0, left), -1, c.Row(first+k, end, c.size))
+			}
+			dense.AddUpperProducts(c.From(end, end), less, c.From(first, end), panel, left)
+			freeCells(held)
+		}
+	}
+	return sound
+}
+
+// decomposeRows finishes some that have taken in all the earlier ones.
+func (c *cholesky) decomposeRows(first, end int, leasts []float64) (sound bool) {
 	sound = true
 	sums := dense.Matrix{Cells: c.scratch, Stride: c.Stride}
-	for top := 0; top < c.size; top += dense.TileRows {
+	for top := first; top < end; top += dense.TileRows {
 		left := top / dense.CombineWidth * dense.CombineWidth
 		clear(sums.Cells)
-		dense.AddProducts(sums.From(0, left), c.From(0, top), c.From(0, left), top, dense.Padded(c.size)-left)
+		dense.AddProducts(sums.From(0, left), c.From(first, top), c.From(first, left), top-first, dense.Padded(c.size)-left)
 		for i := top; i < min(top+dense.TileRows, c.size); i++ {
-			row := c.Row(i, i, c.size)
-			least := damping(row[0])
+			row, least := c.Row(i, i, c.size), leasts[i]
 			row[0] += least
 			dense.AddScaled(row, -1, sums.Row(i-top, i, c.size))
 			for k := top; k < i; k++ {
@@ -70,36 +95,73 @@ func (c *cholesky) decompose(damping func(diagonal float64) float64) (sound bool
 	return sound
 }
 
+// A large factor is beyond one core's cache. So its solves go by bands of rows, and the cores share all of a band but its triangle.
+const bandRows, cellsPerNs = 256, 8
+
 // forward solves U'y = x in place.
 func (c *cholesky) forward(x []float64) {
+	const width = dense.CombineWidth
 	first := 0 // often only the newest row is away from its bound
 	for first < c.size && x[first] == 0 {
 		first++
 	}
 	sums := c.scratchRow(0)[:dense.Padded(c.size)]
 	clear(sums)
-	for top := first / dense.CombineWidth * dense.CombineWidth; top < c.size; top += dense.CombineWidth {
-		end := min(top+dense.CombineWidth, c.size)
-		for i := top; i < end; i++ {
-			row, later := c.Row(i, i, end), sums[i:end]
-			y := (x[i] - later[0]) / row[0]
-			for j := 1; j < len(row); j++ {
-				later[j] += y * row[j]
+	for band := first / width * width; band < c.size; {
+		end := c.bandEnd(band)
+		for top := band; top < end; top += width {
+			bottom := min(top+width, c.size)
+			for i := top; i < bottom; i++ {
+				row, later := c.Row(i, i, bottom), sums[i:bottom]
+				y := (x[i] - later[0]) / row[0]
+				for j := 1; j < len(row); j++ {
+					later[j] += y * row[j]
+				}
+				x[i] = y
 			}
-			x[i] = y
+			if bottom < end {
+				dense.Combine(sums[bottom:dense.Padded(end)], x[top:bottom], c.From(top, bottom).Cells, c.Stride)
+			}
 		}
-		if end < c.size {
-			dense.Combine(sums[end:], x[top:end], c.From(top, end).Cells, c.Stride)
-		}
+		dense.InRuns((len(sums)-end)/width, bandRows*width/cellsPerNs, func(from, to int) {
+			from, to = end+from*width, end+to*width
+			for top := band; top < end && from < to; top += width {
+				dense.Combine(sums[from:to], x[top:top+width], c.From(top, from).Cells, c.Stride)
+			}
+		})
+		band = end
 	}
+}
+
+// bandEnd gives the last band all that is too short for two.
+func (c *cholesky) bandEnd(band int) int {
+	if band+3*bandRows > c.size {
+		return c.size
+	}
+	return band + bandRows
 }
 
 // solve solves U'U y = x in place.
 func (c *cholesky) solve(x []float64) {
 	c.forward(x)
-	n, end := c.size, c.size
+	c.backward(x, 0)
+}
+
+// backward solves U y = x in place, from a band on.
+func (c *cholesky) backward(x []float64, band int) {
+	n := c.bandEnd(band)
+	if n < c.size {
+		c.backward(x, n)
+		dense.InRuns((n-band)/4, 4*(c.size-n)/cellsPerNs, func(from, to int) {
+			for i := band + 4*from; i < band+4*to; i += 4 {
+				d0, d1, d2, d3 := dense.Dot4(x[n:c.size], c.Row(i, n, c.size), c.Row(i+1, n, c.size), c.Row(i+2, n, c.size), c.Row(i+3, n, c.size))
+				x[i], x[i+1], x[i+2], x[i+3] = x[i]-d0, x[i+1]-d1, x[i+2]-d2, x[i+3]-d3
+			}
+		})
+	}
 	// Four rows at a time take in what is already solved, and then each other.
-	for ; end >= 4; end -= 4 {
+	end := n
+	for ; end >= band+4; end -= 4 {
 		i := end - 4
 		r0, r1, r2, r3, y := c.Row(i, i, n), c.Row(i+1, i, n), c.Row(i+2, i, n), c.Row(i+3, i, n), x[i:end]
 		d0, d1, d2, d3 := dense.Dot4(x[end:n], r0[4:], r1[4:], r2[4:], r3[4:])
@@ -108,7 +170,7 @@ func (c *cholesky) solve(x []float64) {
 		y[1] = (y[1] - d1 - r1[3]*y[3] - r1[2]*y[2]) / r1[1]
 		y[0] = (y[0] - d0 - r0[3]*y[3] - r0[2]*y[2] - r0[1]*y[1]) / r0[0]
 	}
-	for i := end - 1; i >= 0; i-- {
+	for i := end - 1; i >= band; i-- {
 		x[i] = (x[i] - dense.Dot(c.Row(i, i+1, n), x[i+1:])) / c.pivot(i)
 	}
 }
@@ -170,9 +232,15 @@ func (c *cholesky) amend(v []float64, weight float64) bool {
 	}
 	below := c.scratchRow(0)
 	clear(below)
-	for j, x := range slices.Backward(v) {
-		scale := math.Sqrt(t[j+1] / t[j])
-		dense.Blend(c.Row(j, j, c.size), below[j:], scale, x*scale/t[j+1], x, 1)
-	}
+	// Each strip of columns goes by itself. They are wider on the left, so that all have as many cells.
+	strips := min(1+c.size*c.size/(8*bandRows*bandRows), parallel.MostHands)
+	edge := func(strip int) int { return int(float64(c.size) * math.Sqrt(float64(strip)/float64(strips))) }
+	parallel.Share(strips, strips, false, func(strip int) {
+		from, to := edge(strip), edge(strip+1)
+		for j, x := range slices.Backward(v[:to]) {
+			scale := math.Sqrt(t[j+1] / t[j])
+			dense.Blend(c.Row(j, max(j, from), to), below[max(j, from):], scale, x*scale/t[j+1], x, 1)
+		}
+	})
 	return true
 }

@@ -3,6 +3,7 @@ package clearing
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -69,6 +70,45 @@ func TestACholeskyFactorSolvesAfterAnyChange(t *testing.T) {
 			if !(math.Abs(got-want[i]) < 1e-9) {
 				t.Fatalf("with rows %v, equation %d gives %g, not %g", rows, i, got, want[i])
 			}
+		}
+	}
+}
+
+// Only so large a factor is shared among the cores.
+func TestALargeFactorSolvesWithTheSameBitsOnAnyNumberOfCores(t *testing.T) {
+	const size = 5*bandRows + 7
+	entry := func(i, j int) float64 { return 1 / float64(1+max(i-j, j-i)) }
+	random, extra, want := rand.New(rand.NewPCG(1, 1)), make([]float64, size), make([]float64, size)
+	for i := range want {
+		extra[i], want[i] = random.NormFloat64(), random.NormFloat64()
+	}
+	solve := func(cores int) []float64 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+		var factor cholesky
+		upper := factor.blank(size)
+		for i := range size {
+			for j := i; j < size; j++ {
+				upper.Cells[i*upper.Stride+j] = entry(i, j)
+			}
+		}
+		if !factor.decompose(func(float64) float64 { return 1 }) || !factor.amend(slices.Clone(extra), 3) || !factor.amend(slices.Clone(extra), -1) {
+			t.Fatal("the matrix is taken for indefinite")
+		}
+		x := slices.Clone(want)
+		factor.solve(x)
+		return x
+	}
+	x := solve(1)
+	if !slices.Equal(x, solve(8)) {
+		t.Error("the solution depends on the number of cores")
+	}
+	for i := range size {
+		got := x[i] + 2*extra[i]*dense.Dot(extra, x)
+		for j := range size {
+			got += entry(i, j) * x[j]
+		}
+		if !dense.Within(1e-9, got-want[i]) {
+			t.Fatalf("equation %d gives %g, not %g", i, got, want[i])
 		}
 	}
 }

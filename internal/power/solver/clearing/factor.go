@@ -39,12 +39,7 @@ func (a *auction) factored() []response {
 	return list
 }
 
-// begin activates the rows that a warm start brings, and gives them a factor.
-func (a *auction) begin(rows []int) {
-	a.addRows(rows)
-	a.refactor(a.awake)
-}
-
+// addRows activates those that a start brings. The caller must then compute the factor afresh.
 func (a *auction) addRows(rows []int) {
 	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
 		a.addRow(rows[i], math.Copysign(1, a.point.Multipliers[rows[i]]), factors)
@@ -223,8 +218,8 @@ func (a *auction) amend(among []*offer) bool {
 
 // tooMany reports whether so many amendments would take longer than a new factor.
 func (a *auction) tooMany(changes int) bool {
-	const few = 10
-	return changes > few && changes > (a.countMarginal()+len(a.active))/15+few
+	const few, rowsPerChange = 10, 50
+	return changes > few && changes > (a.countMarginal()+len(a.active))/rowsPerChange+few
 }
 
 func (a *auction) countMarginal() (n int) {

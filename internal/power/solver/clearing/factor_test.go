@@ -27,6 +27,7 @@ func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
 	shortlisted := false
 	eachAuction(t, synth.Options{Buses: 6000, Regions: 40, Intervals: 1, Seed: 1, Market: true}, 1000, func(a *auction) {
 		a.watchedOffers = len(a.offers) / 4
+		a.refactor(a.awake)
 		a.iterate(a.problem.AuctionBudget, check.AdmitMW)
 		shortlisted = shortlisted || slices.ContainsFunc(a.all, func(o *offer) bool { return !o.listed && !o.column.watched })
 		a.wakeAll()

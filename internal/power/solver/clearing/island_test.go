@@ -91,7 +91,7 @@ func TestEachIslandLeavesTheFrontsWithItsLastBus(t *testing.T) {
 // Two limits bound one flow, and differ by ten watts. The looser one's whole price must go to the other, and no offer may feel that.
 func TestAStepBetweenTwinLimitsMovesNoOffer(t *testing.T) {
 	const slope, apartMW = 1.0, 1e-5
-	a := &auction{workspace: new(workspace), problem: new(market.Problem), damping: 1e-5}
+	a := &auction{workspace: new(workspace), pricer: pricer{problem: new(market.Problem)}, damping: 1e-5}
 	a.active = []activeRow{{dualRow: dualRow{side: 1, flowMW: apartMW}}, {dualRow: dualRow{side: 1}}}
 	response := a.factor.blank(2)
 	copy(response.Row(0, 0, 2), []float64{slope, slope})

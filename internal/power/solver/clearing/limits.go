@@ -30,7 +30,12 @@ const (
 	narrowWidth   = 2e-4
 	nearOffers    = 1500 // the first width reaches halfway to the furthest of so many
 	settledSteps  = 8    // a stage that takes no more is the last
+	settledShare  = 0.03 // and so is one in which no offer strays by more of its width
 	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
+
+	workPerCell, stepsPerSurvey = 3, 4 // see stepWork
+	fewSteps                    = 64   // an auction that could afford no more before its easier markets first looks whether it is swamped
+	wholeToBarrier              = 2    // a barrier and the stage after it take so many times the barrier's work
 
 	crowdedOffers  = 3000 // see crowded
 	surveysPerLook = 20   // the work between two looks at that

@@ -69,7 +69,7 @@ func (p *placing) supply(sumMW []float64, takenMW func(k int) float64) {
 }
 
 // meshPrices is prices for every region that has a placing.
-func (a *auction) meshPrices(prices, net []float64) [][]float64 {
+func (a *pricer) meshPrices(prices, net []float64) [][]float64 {
 	var inputs []int
 	nodes, byInput := 0, make([][]float64, len(a.placings))
 	for i, p := range a.placings {

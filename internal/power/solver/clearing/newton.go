@@ -20,7 +20,7 @@ func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
 	}
 	bestMW, stalls := math.Inf(1), 0
 	a.last, a.clearedToMW = nil, math.Inf(1)
-	for ; a.problem.Work < limit && a.iterations > 0; a.iterations-- {
+	for ; a.mayWork(limit) && a.iterations > 0; a.iterations-- {
 		a.survey()
 		levelled := a.levelIslands()
 		if levelled {

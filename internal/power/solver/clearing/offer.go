@@ -48,7 +48,7 @@ func offerOf(m *market.Problem, index, input int) offer {
 	bids, k := m.In[input].Bids(), index-m.FirstBid[input]
 	b := bids.At(k)
 	o := offer{index: index, input: input, shiftFactors: b.ShiftFactors, uses: m.UsesOf(index), price: b.Price, ramp: rampOf(b)}
-	if b.Twin > 0 && b.Twin <= k && sameList(b.ShiftFactors, bids.At(k-b.Twin).ShiftFactors) {
+	if b.Twin > 0 && b.Twin <= k && dense.SameList(b.ShiftFactors, bids.At(k-b.Twin).ShiftFactors) {
 		o.twin = b.Twin
 	}
 	return o
@@ -81,9 +81,6 @@ func eachInput(m *market.Problem, do func(i int)) {
 		}
 	})
 }
-
-// sameList reports whether two lists are one in memory.
-func sameList(a, b []float64) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }
 
 func (o *offer) isLink() bool { return o.link != nil }
 

@@ -118,7 +118,7 @@ func (b *barrier) plainSupplies(p *part, summed int) (list []supply) {
 			}
 			list = append(list, supply{o.shiftFactors, covers, o.slope})
 		case k < summed:
-		case last >= 0 && list[last].covers == nil && sameList(o.shiftFactors, list[last].shiftFactors):
+		case last >= 0 && list[last].covers == nil && dense.SameList(o.shiftFactors, list[last].shiftFactors):
 			list[last].slope += o.slope
 		default:
 			list = append(list, supply{o.shiftFactors, nil, o.slope})

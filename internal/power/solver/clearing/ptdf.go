@@ -17,6 +17,7 @@ type ShiftFactors struct {
 	solves    int
 	zeros     []float64 // the values of every row that has no branch
 	workspace workspace
+	last      memory
 	fronts    []*front // see fronts.go
 }
 

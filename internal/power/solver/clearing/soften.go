@@ -1,6 +1,7 @@
 package clearing
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
@@ -12,8 +13,13 @@ import (
 func (a *auction) approach(limit int64) {
 	m := a.problem
 	ends := func(work int64) bool {
-		return work >= limit-m.Work || a.iterate(m.Work+work, check.ExactMW/20) || a.iterations == 0
+		return work >= limit-m.Work || a.iterate(m.Work+work, check.ExactMW/20) || a.iterations == 0 || !a.mayWork(limit)
 	}
+	if m.DirectWork < fewSteps*a.stepWork() && a.swamped() { // a try would cost a factor, and get nowhere
+		a.soften(limit, true)
+		return
+	}
+	a.refactor(a.awake)
 	if ends(m.DirectWork) {
 		return
 	}
@@ -23,7 +29,12 @@ func (a *auction) approach(limit int64) {
 			return
 		}
 	}
-	a.soften(limit)
+	a.soften(limit, false)
+}
+
+// stepWork is about what one step counts.
+func (a *auction) stepWork() int64 {
+	return int64(workPerCell*len(a.active)*len(a.active)) + a.surveyWork/stepsPerSurvey + 1
 }
 
 // soften clears some easier markets.
@@ -33,27 +44,37 @@ func (a *auction) approach(limit int64) {
 // what the last one took, so that it spans dollars or cents. Dozens can then come and go in a step.
 //
 // That is the proximal point method. Each stage narrows the offers, and the true slopes are back
-// afterwards. So the stages only choose where the true auction starts.
-func (a *auction) soften(limit int64) {
+// afterwards. So the stages only choose where the true auction starts. The first lies about what the auction
+// has taken so far, or else about what it recalls of the last round.
+func (a *auction) soften(limit int64, recalls bool) {
 	a.softened = true
-	slopes := make([]float64, a.bids())
-	for k := range slopes {
-		slopes[k] = a.offers[k].slope
+	a.trueSlopes = make([]float64, a.bids())
+	for k := range a.trueSlopes {
+		a.trueSlopes[k] = a.offers[k].slope
 	}
 	steps := a.sprintSteps
-	for width := a.firstStage(slopes, limit); ; a.iterate(limit, check.AdmitMW) {
+	for width := a.firstStage(limit, recalls); ; a.iterate(limit, check.AdmitMW) {
+		a.noteTaken()
+		settled := steps-a.sprintSteps <= settledSteps || a.strain() < settledShare*width
 		width /= widthRatio
-		if width < a.lastWidth() || a.problem.Work >= limit || steps-a.sprintSteps <= settledSteps {
+		if width < a.lastWidth() || !a.mayWork(limit) || settled {
 			width = 0
 		}
-		a.noteTaken()
-		a.widen(slopes, width)
+		a.widen(width)
 		a.predict()
 		steps = a.sprintSteps
 		if width == 0 {
 			return
 		}
 	}
+}
+
+// strain is the most that an offer pays, for each MW, for having strayed in this stage.
+func (a *auction) strain() (most float64) {
+	for k, slope := range a.trueSlopes {
+		most = max(most, math.Abs((1/a.offers[k].slope-1/slope)*(a.point.TakenMW[k]-a.centreMW[k])))
+	}
+	return most
 }
 
 // lastWidth is narrower while far more offers are marginal than will be in the end.
@@ -65,15 +86,19 @@ func (a *auction) lastWidth() float64 {
 }
 
 // firstStage clears the easiest market, and returns its width. It turns to a barrier if that would be sooner.
-func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
-	begin := func() {
-		a.widen(slopes, width)
-		a.refactor(a.awake)
-	}
+func (a *auction) firstStage(limit int64, recalls bool) (width float64) {
 	width = clip(a.sampleGaps()(nearOffers)/2, ordinaryWidth, widestWidth)
 	a.noteTaken()
+	if recalls {
+		width = ordinaryWidth
+		a.recall()
+		a.widen(width)
+	}
 	if !a.swamped() {
-		begin()
+		if !recalls {
+			a.widen(width)
+		}
+		a.refactor(a.awake)
 		if !a.outstays(limit) {
 			return width
 		}
@@ -82,19 +107,20 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	if narrower, ok := a.restart(limit, lastGap); ok {
 		width = narrower
 	}
-	begin()
+	a.widen(width)
+	a.refactor(a.awake)
 	a.iterate(limit, check.AdmitMW)
 	return width
 }
 
-// outstays clears a stage, unless it finds on the way that the stage is crowded, or has cost as much as a barrier would.
-// So the slower method never has more than the work of the other, and no clock has a say.
+// outstays clears a stage, unless it finds on the way that the stage is crowded, or has cost as much as a barrier would with the stage after it.
+// So the slower method never has much more than the work of the other, and no clock has a say.
 func (a *auction) outstays(limit int64) bool {
 	m := a.problem
-	end := m.Work + a.barrierWork()
+	end := m.Work + wholeToBarrier*min(a.barrierWork(), limit)
 	for {
 		until := min(limit, end, m.Work+max(m.DirectWork, surveysPerLook*a.surveyWork))
-		if a.iterate(until, check.AdmitMW) || m.Work >= limit || a.iterations == 0 {
+		if a.iterate(until, check.AdmitMW) || !a.mayWork(limit) || a.iterations == 0 {
 			return false
 		}
 		if m.Work >= end || len(a.offers) > crowdedOffers && a.crowded() {
@@ -135,7 +161,8 @@ func (a *auction) swamped() bool {
 			rows, totalMW = rows+1, totalMW-mw
 		}
 	}
-	return rows >= farRows || totalMW >= swampingMW
+	outstays := int64(rows)*a.stepWork() >= wholeToBarrier*a.barrierWork() // even at one step for each
+	return rows >= farRows || totalMW >= swampingMW || outstays
 }
 
 func (a *auction) noteTaken() {
@@ -155,13 +182,13 @@ func (a *auction) noteTaken() {
 //
 // It also works out the lifts afresh. The first stages' long steps leave a drift in them, which
 // would otherwise be found only at the end, and throw flat offers off the margin.
-func (a *auction) widen(slopes []float64, width float64) {
+func (a *auction) widen(width float64) {
 	a.problem.Work += a.surveyWork
-	takenMW := slices.Clone(a.point.TakenMW) // which a barrier may have chosen, and not the plants
+	a.centreMW = slices.Clone(a.point.TakenMW) // which a barrier may have chosen, and not the plants
 	a.measureLifts()
-	copy(a.point.TakenMW, takenMW)
+	copy(a.point.TakenMW, a.centreMW)
 	defer a.unsettle()
-	for k, slope := range slopes {
+	for k, slope := range a.trueSlopes {
 		o := &a.offers[k]
 		o.slope = slope
 		if width > 0 && o.highMW > o.lowMW {
@@ -203,7 +230,9 @@ func (a *auction) predict() {
 	a.survey()
 	a.measureBreach()
 	if dense.Dot(hint, a.breachesMW()) > 0 {
+		a.predicting = true
 		a.advance(hint, 1)
+		a.predicting = false
 	}
 	a.amend(a.awake)
 }

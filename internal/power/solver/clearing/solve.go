@@ -33,13 +33,13 @@ func metered(m *market.Problem, isAuction bool, try func() *market.Point) *marke
 // newAuction starts from the multipliers of an earlier market.
 func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *auction {
 	m.Fine = m.Stiff
-	a := &auction{problem: m, point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
+	a := &auction{point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
 	a.iterations = iterationsPerOffer*len(a.offers) + leastIterations
 	if !m.Wary {
 		a.iterations *= 2
 	}
+	a.pricer = pricer{m, placingsOf(m), meanFactors(a.offers)}
 	a.damp(leastDamping)
-	a.meanFactors, a.placings = meanFactors(a.offers), placingsOf(m)
 	a.workspace = &factors.workspace
 	a.cells, a.watch.columns, a.watch.plants = a.cells[:0], nil, nil
 	for j := range m.Rows {
@@ -55,7 +55,7 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	columns := min(max(WatchedColumns, watchedCells/rows), mostWatched)
 	a.watchedOffers = columns * (len(a.all) + len(a.plants)) / max(1, len(a.allColumns))
 	a.measureLifts()
-	a.begin(start)
+	a.addRows(start)
 	return a
 }
 
@@ -122,7 +122,7 @@ func (a *auction) run() *market.Point {
 		for g, mw := range m.OverMW(a.point.TakenMW) {
 			m.OverMW(a.point.TakenMW)[g] = max(mw, 0)
 		}
-		if m.Work >= limit || a.iterations == 0 {
+		if !a.mayWork(limit) || a.iterations == 0 {
 			break
 		}
 		var fault, drift float64

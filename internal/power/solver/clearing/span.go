@@ -12,7 +12,8 @@ import (
 // Each touches only its own plant's offers, so thousands of them cost next to nothing.
 type span struct {
 	rooms        []spannedRoom
-	alongRooms   [][]float64 // the triangle's, for each of the other rows
+	moving       []int       // the rooms that depend on no earlier ones. The others' bases are zero.
+	alongRooms   [][]float64 // the triangle's, for each of the other rows and each of those rooms
 	lower, basis [][]float64 // of the other rows
 }
 
@@ -56,15 +57,18 @@ func newSpan(m *market.Problem, rooms []int, others [][]float64, offers []*offer
 			own = append(own, row)
 		}
 		for k, lower := range orthonormalise(own, leastOf(own)) {
+			if !math.IsInf(lower[k], 1) {
+				s.moving = append(s.moving, len(s.rooms))
+			}
 			s.rooms = append(s.rooms, spannedRoom{byGen[gen], own[k], lower})
 		}
 	}
 	leasts := leastOf(others)
-	dense.InRuns(len(others), 1+10*len(s.rooms), func(from, to int) {
+	dense.InRuns(len(others), 1+10*len(s.moving), func(from, to int) {
 		for r := from; r < to; r++ {
-			s.alongRooms[r] = make([]float64, len(s.rooms))
-			for k := range s.rooms {
-				s.alongRooms[r][k] = s.takeOut(others[r], k)
+			s.alongRooms[r] = make([]float64, len(s.moving))
+			for k, room := range s.moving {
+				s.alongRooms[r][k] = s.takeOut(others[r], room)
 			}
 		}
 	})
@@ -86,6 +90,25 @@ func (s *span) add(list []float64, times float64, r int) {
 	}
 }
 
+// addAll adds some multiple of each row of the basis to a list by offer.
+func (s *span) addAll(list, times []float64) {
+	for _, r := range s.moving {
+		s.add(list, times[r], r)
+	}
+	addMultiples(list, times[len(s.rooms):], s.basis)
+}
+
+// addMultiples adds a multiple of each of some rows to a list. Each core has a part of the list.
+func addMultiples(list, times []float64, rows [][]float64) {
+	const part = 256
+	dense.InRuns((len(list)+part-1)/part, 1+len(rows)*part/4, func(from, to int) {
+		from, to = from*part, min(to*part, len(list))
+		for r, row := range rows {
+			dense.AddScaled(list[from:], times[r], row[from:to])
+		}
+	})
+}
+
 // takeOut removes row r of the basis from a list by offer, and returns how much of it that had.
 func (s *span) takeOut(list []float64, r int) (along float64) {
 	if r >= len(s.rooms) {
@@ -101,26 +124,45 @@ func (s *span) takeOut(list []float64, r int) (along float64) {
 
 // forward and backward divide by the triangle, and by its transpose.
 func (s *span) forward(y []float64) {
-	byRoom, rest := y[:len(s.rooms)], y[len(s.rooms):]
+	rest := y[len(s.rooms):]
 	for r, room := range s.rooms {
 		before := len(room.lower) - 1
 		y[r] = (y[r] - dense.Dot(room.lower[:before], y[r-before:])) / room.lower[before]
 	}
+	byRoom := s.ofMoving(y)
+	dense.InRuns(len(rest), 1+len(byRoom)/4, func(from, to int) {
+		for r := from; r < to; r++ {
+			rest[r] -= dense.Dot(s.alongRooms[r], byRoom)
+		}
+	})
 	for r, row := range s.lower {
-		rest[r] = (rest[r] - dense.Dot(s.alongRooms[r], byRoom) - dense.Dot(row[:r], rest)) / row[r]
+		rest[r] = (rest[r] - dense.Dot(row[:r], rest)) / row[r]
 	}
 }
 
 func (s *span) backward(y []float64) {
-	byRoom, rest := y[:len(s.rooms)], y[len(s.rooms):]
+	byRoom, rest, less := s.ofMoving(y), y[len(s.rooms):], make([]float64, len(s.lower))
 	for r, row := range slices.Backward(s.lower) {
 		rest[r] /= row[r]
-		dense.AddScaled(rest, -rest[r], row[:r])
-		dense.AddScaled(byRoom, -rest[r], s.alongRooms[r])
+		less[r] = -rest[r]
+		dense.AddScaled(rest, less[r], row[:r])
+	}
+	addMultiples(byRoom, less, s.alongRooms)
+	for k, room := range s.moving {
+		y[room] = byRoom[k]
 	}
 	for r, room := range slices.Backward(s.rooms) {
 		before := len(room.lower) - 1
 		y[r] /= room.lower[before]
 		dense.AddScaled(y[r-before:], -y[r], room.lower[:before])
 	}
+}
+
+// ofMoving returns the moving rooms' part of a list by row.
+func (s *span) ofMoving(y []float64) []float64 {
+	byRoom := make([]float64, len(s.moving))
+	for k, room := range s.moving {
+		byRoom[k] = y[room]
+	}
+	return byRoom
 }

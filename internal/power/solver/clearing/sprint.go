@@ -124,7 +124,7 @@ func (a *auction) shortlistPlants(near, far float64) (partial bool) {
 func (a *auction) sprint(limit int64) bool {
 	s := &sprint{auction: a}
 	s.partial = a.shortlist()
-	for stalls := 0; stalls < sprintStalls && a.problem.Work < limit && a.sprintSteps > 0; {
+	for stalls := 0; stalls < sprintStalls && a.mayWork(limit) && a.sprintSteps > 0; {
 		rows := len(a.active)
 		a.sprintSteps--
 		if !s.step() {
