@@ -238,9 +238,6 @@ func (r *Report) validateNote() error {
 	if r.Note == nil {
 		return nil
 	}
-	if r.Converged() && r.Closing && len(r.Note.LocalMW) < len(r.Note.RatesMW) {
-		return errors.New("a report that may be the last must give its lines' flows")
-	}
 	return r.Note.Validate()
 }
 
@@ -278,7 +275,7 @@ func (r *Report) Code(c *wire.Coder) {
 	codeEchoedTerms(c, &r.Ruling)
 	wire.List(c, &r.Exports, MaxBoundaryBuses)
 	wire.Optional(c, &r.Support)
-	wire.Optional(c, &r.Note)
+	CodeNote(c, &r.Note)
 	wire.Optional(c, &r.Disclosure)
 }
 

@@ -65,6 +65,7 @@ func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, 
 	if p.Round.Draft == nil {
 		for _, rep := range reports {
 			if i, _ := r.Index(rep.Region); rep.NeedsLines() {
+				problem[i].Report = &rep.Values // with the flows of its note
 				problem[i].Lines, problem[i].Wiring = rep.topology.Sheet(), rep.topology.Lines.Wiring
 			}
 		}

@@ -70,6 +70,7 @@ type Result struct {
 	BoundaryDigest, StandInDigest pool.Hash
 	Overloads                     model.Overloads
 	Listing                       model.Listing
+	Leftover                      *contingency.Note // see flows.go; nil without a note
 
 	Inputs, HeadroomMW uint64    // see dispatch.Part
 	Commitment         pool.Hash // likewise
@@ -147,6 +148,7 @@ func (rep *Report) Sign(secret *pool.Secret) pool.Hash {
 	if res := rep.Result; res != nil {
 		res.BoundaryDigest, res.StandInDigest = dispatch.BoundaryDigest(&res.Boundary), dispatch.StandInDigest(&res.StandIn.Frozen)
 		res.Overloads, res.Listing = res.Boundary.Overloads(), res.Boundary.Listing()
+		rep.stateLeftover()
 		part := rep.Part()
 		res.Endorsement = part.Leaf().Endorse(rep.Roster, secret)
 	}
@@ -281,6 +283,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.linksKeep.once(r, func() error { return r.CheckCompensatedLinks(&e.Network) }); err != nil {
 		return err
 	}
+	if err := rep.Values.CheckFlows(); err != nil && rep.Result == nil { // a result's flows are for Whole to restore
+		return err
+	}
 	return region.ValidateReport(&rep.Values, &e.Network)
 }
 
@@ -304,7 +309,7 @@ func (rep *Report) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &rep.BornMs)
 	rep.Equivalent.Code(c)
 	dispatch.CodeRare(c, &rep.Skeleton)
-	rep.Values.Code(c)
+	rep.codeValues(c)
 	hasResult := rep.Result != nil
 	if c.BoolAndMore(&hasResult, len(rep.Uncertified) > 0) {
 		wire.List(c, &rep.Uncertified, limits.UncertifiedReported)
@@ -314,6 +319,7 @@ func (rep *Report) codeSigned(c *wire.Coder) {
 	}
 	if hasResult {
 		wire.Ref(c, &rep.Result)
+		rep.codeLeftover(c)
 	}
 }
 
