@@ -19,11 +19,22 @@ func (r *Region) report(s *state, slopeScale float64) *model.Report {
 		}
 	}
 	report.Slopes = triangulate(weightedShiftFactors(r.Network, slopes, s.monitored))
+	if r.shortens(report.Slopes) {
+		for _, row := range report.Slopes {
+			model.Shorten(row)
+		}
+	}
 	if s.slice != nil { // so far the base is the supply at the anchor; a report's is at no price
 		x := model.Offered(nil, s.slice.Prices, s.shadows)
 		dense.AddScaled(report.BaseMW, -1, (&model.Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).At(x, nil, nil))
 	}
 	return report
+}
+
+// shortens reports whether some slopes are many, and only lead to bids. A few are not worth any loss of digits.
+func (r *Region) shortens(slopes [][]float64) bool {
+	const many = 4096
+	return r.method.Bids && len(slopes) > 0 && len(slopes)*len(slopes[0]) >= many
 }
 
 // flatReport is a report without its slopes, which grow with the square of the boundary buses.
