@@ -41,11 +41,14 @@ func (rep *Report) codeValues(c *wire.Coder) {
 func (rep *Report) codeLeftover(c *wire.Coder) {
 	const bytesPerFlow = 8 // once it is restored
 	res, note := rep.Result, rep.Values.Note
+	if note == nil {
+		return
+	}
 	model.CodeNote(c, &res.Leftover)
 	if left := res.Leftover; left != nil {
 		c.Spend(bytesPerFlow * (len(left.LocalMW) + len(left.BackMW) + len(left.HiddenMW) + len(left.HiddenBackMW)))
 	}
-	if c.Decoding() && note != nil && model.HasFlows(note) {
+	if c.Decoding() && model.HasFlows(note) {
 		c.Fail("a note's flows are written out, though they follow from its stand-in")
 	}
 }
