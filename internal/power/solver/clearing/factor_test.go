@@ -27,7 +27,6 @@ func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
 	shortlisted := false
 	eachAuction(t, synth.Options{Buses: 6000, Regions: 40, Intervals: 1, Seed: 1, Market: true}, 1000, func(a *auction) {
 		a.watchedOffers = len(a.offers) / 4
-		a.refactor(a.awake)
 		a.iterate(a.problem.AuctionBudget, check.AdmitMW)
 		shortlisted = shortlisted || slices.ContainsFunc(a.all, func(o *offer) bool { return !o.listed && !o.column.watched })
 		a.wakeAll()
@@ -90,6 +89,7 @@ func eachAuctionOn(t *testing.T, options synth.Options, window float64, change f
 			var p *market.Point
 			if m.AnyReport(model.HasBids) {
 				a := newAuction(m, warm, factors)
+				a.refactor(a.awake) // for a test that takes steps by itself
 				run(a)
 				p, auctions = a.point, auctions+1
 			} else {
