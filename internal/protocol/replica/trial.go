@@ -38,6 +38,9 @@ func (w *witness) tryWhenSlow(leader *peer) {
 	if w.own.working { // the leader is making the same dispatch
 		return
 	}
+	if w.solved.after > it.certified() && !it.disclosed { // its solve beside the leader's has served as the trial
+		return
+	}
 	// The trial of a central solve is also its check, so the sooner it starts the better. That of an ordinary round
 	// has no caches, and takes more processor time than the leader does. It is needed only to save the leader's turn.
 	if !it.disclosed && !it.watch.NeedsExcuse() {

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// nextToLead returns a witness of turn 2 that holds every region's opening report.
+func nextToLead(t *testing.T, p *pooltest.Pool) *bench {
+	b := readyIn(t, p)
+	b.run.Turn = 2
+	b.send(peer2, b.statusOfPeer(2))
+	return b.wait(b.it.timing.Silence / 2)
+}
+
+func TestAWitnessSignsTheUpdatesThatItHasSolvedItselfWithoutBeingSentThem(t *testing.T) {
+	for _, p := range []*pooltest.Pool{pooltest.New(4, 3), pooltest.NewSecure()} {
+		for b := nextToLead(t, p); !b.run.Closed(); {
+			rd := b.run.Round()
+			if b.status.Solves != markOf(rd.Inputs) {
+				t.Fatalf("it does not say that it solves round %d", rd.Header.Round)
+			}
+			b.forget()
+			if b.show(rd.Header); !b.signed(rd) || b.askedFor(rd) {
+				t.Fatalf("round %d signed: %t; asked for: %t; %v", rd.Header.Round, b.signed(rd), b.askedFor(rd), b.events)
+			}
+			b.answer(rd)
+		}
+	}
+}
+
+func TestOnlyTheWitnessesThatTheLeaderNeedsSolveBesideIt(t *testing.T) {
+	b := ready(t)
+	if b.wait(b.it.timing.Silence / 2); b.status.Solves != 0 {
+		t.Error("no witness is left that checks")
+	}
+}
+
+func TestAWitnessTakesItsOwnUpdateForNoOtherHeader(t *testing.T) {
+	for name, change := range map[string]func(*signed.Round){
+		"prices": func(rd *signed.Round) { rd.Update.Slices[1].Prices[0]++ },
+		"inputs": func(rd *signed.Round) { rd.Inputs[1].Digest[0]++ },
+		"parent": func(rd *signed.Round) { rd.Header.Parent[0]++ },
+		"turn":   func(rd *signed.Round) { rd.Header.Turn += 3 },
+		"chain":  func(rd *signed.Round) { rd.Header.Previous[0]++ },
+	} {
+		b := nextToLead(t, pooltest.New(4, 3))
+		lie := b.changed(b.run.Round(), change)
+		if b.show(lie.Header); b.signed(lie) || b.countersigns(lie) {
+			t.Errorf("it signs for other %s", name)
+		}
+	}
+}
+
+func TestAnUpdateThatDiffersIsAskedForAtOnceAndNamesOnlyALiar(t *testing.T) {
+	b := nextToLead(t, pooltest.New(4, 3))
+	lie := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Update.Slices[1].Prices[0]++ })
+	if b.show(lie.Header); !b.askedFor(lie) || b.bars(peer2) {
+		t.Errorf("asked for the content: %t; barred without it: %t", b.askedFor(lie), b.bars(peer2))
+	}
+	if b.send(peer2, lie); !b.bars(peer2) {
+		t.Error("the liar is not named")
+	}
+
+	// A witness that has lost its caches may round differently.
+	b = nextToLead(t, pooltest.New(4, 3))
+	b.witness.solved.body.Update.Slices[1].Prices[0] += 1e-12
+	b.witness.solved.body.Bind()
+	honest := b.run.Round()
+	if b.show(honest.Header); !b.askedFor(honest) || !b.countersigns(honest) {
+		t.Errorf("asked for the content: %t; %v", b.askedFor(honest), b.events)
+	}
+}
