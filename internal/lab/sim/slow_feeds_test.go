@@ -78,9 +78,10 @@ func TestReplicasWithSlowDisksOutlastAnAgentsRestartUnderSteadyFeeds(t *testing.
 	if openbug.Expect(t, `interval 3 is feasible and its faults are tolerable, but`) {
 		return
 	}
-	// Which speeds show it depends on where the restart falls among the syncs.
-	for sync := 3 * time.Second; sync >= 2*time.Second && !t.Failed(); sync -= 200 * time.Millisecond {
-		s := slowAndFed(AllReplicas, sync)
+	// Which runs show it depends on where the restart falls among the syncs.
+	for run := uint64(0); run < 24 && !t.Failed(); run++ {
+		s := slowAndFed(AllReplicas, []time.Duration{3800 * time.Millisecond, 2 * time.Second}[run%2])
+		s.Seed = 1 + run/2
 		s.Faults = append(s.Faults, Fault{At: Moment{Interval: 3, Message: "Update"}, Whom: Agents(0), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)})
 		play(t, s)
 	}

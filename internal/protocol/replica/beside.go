@@ -73,10 +73,11 @@ func (w *witness) solveBeside() {
 	body := &signed.Round{Inputs: inputs, Skeleton: w.library.skeletonOf(p)}
 	w.solved, it.solves = ownUpdate{after: it.certified() + 1}, markOf(inputs)
 	w.worker.runAside(Solving, func(solver *coordinator.Solver) func() {
-		var err error
-		if body.Update, err = solver.Solve(p.Inputs); err != nil {
+		update, err := solver.Solve(p.Inputs)
+		if err != nil {
 			return func() { w.court.blame(err) }
 		}
+		body.Update = update
 		body.Bind()
 		return func() { w.solved.body = body }
 	}, func() {})
