@@ -127,7 +127,7 @@ func (n *namedAudit) fileAfresh(number int, parts []Part) (*filed, error) {
 	}
 	f := n.skeleton.newFault(number, n.under, parts, n.docket.Busy, n.fleetFor(number), n.exposure.audited[number])
 	if n.own.has(number) {
-		f = f.vetted()
+		f = f.vetted(math.Inf(1))
 	}
 	if f.needsRemnant() {
 		return nil, fmt.Errorf("what survives named contingency %d is not shown", number)

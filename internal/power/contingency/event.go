@@ -1,16 +1,20 @@
 package contingency
 
-import "math"
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
 
 // An event is a guarded fault at some flows.
 type event struct {
 	*fault
 	kind    kind
-	flowsMW []float64 // by member
-	sentMW  []float64 // likewise: in the whole network, these move every other branch as the event does, but for the pickup
-	risen   []float64 // by unit: the share of their capacities by which the survivors in its island rise
-	sizeMW  float64   // of all the flows
-	inflows [][]Term  // by part: the MW that its members put in at its region's ports
+	flowsMW []float64   // by member
+	sentMW  []float64   // likewise: in the whole network, these move every other branch as the event does, but for the pickup
+	risen   []float64   // by unit: the share of their capacities by which the survivors in its island rise
+	sizeMW  float64     // of all the flows
+	inflows [][]float64 // by part: the MW that its members put in at each of its region's ports, or nil
 	// Unless it is felt everywhere, the event moves no line by more than strengthMW times its greatest reach into
 	// one of the parts' regions. If it loses a unit, a lever takes the place of the reach.
 	strengthMW float64
@@ -30,9 +34,9 @@ func (f *fault) at(flowMW func(k *lost) float64) *event {
 		}
 	}
 	e.pickUp()
-	e.inflows = make([][]Term, len(f.parts))
+	e.inflows = make([][]float64, len(f.parts))
 	for part := range f.parts {
-		e.inflows[part] = f.inflow(e.sentMW, func(k *lost) bool { return k.part == part })
+		e.inflows[part] = f.inflow(e.sentMW, part)
 		sentMW, unitsMW := 0.0, 0.0
 		for i := range f.members {
 			switch mw := math.Abs(e.sentMW[i]); {
@@ -54,7 +58,7 @@ func (f *fault) at(flowMW func(k *lost) float64) *event {
 func (e *event) movedBy(regionIndex int, shares []float64) float64 {
 	for i := range e.parts {
 		if e.parts[i].Index == regionIndex {
-			return flowOf(e.inflows[i], shares)
+			return dense.Dot(e.inflows[i], shares)
 		}
 	}
 	return 0

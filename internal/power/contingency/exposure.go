@@ -18,7 +18,7 @@ type exposure struct {
 	effects map[int]*effect
 	audited map[int]*fault // an agent keeps these from one audit to the next
 
-	anglesFrom map[int][][]float64 // by region and port: see findBoundaryAngles
+	anglesFrom map[int]*portAngles // by region
 
 	capacities   Capacities // the region's own
 	fleet        *fleet     // the last that was asked about
@@ -282,13 +282,12 @@ func strongerFirst(a, b *event) int {
 
 func (s *search) run(r *roll) {
 	dear := slices.Concat(r.unbounded, r.byRegion[producers][s.regionIndex], r.byRegion[anyUnits][s.regionIndex])
-	s.findColumns(dear)
-	afterMW := make([]float64, len(s.targets))
-	for _, e := range dear {
-		s.byColumns(e, afterMW)
-	}
+	s.byColumns(dear)
 	if len(r.all) > 0 {
 		s.atHome(r.byRegion[branchesOnly][s.regionIndex])
+		if s.sweepsAll() {
+			s.atHome(slices.DeleteFunc(slices.Clone(r.all), func(e *event) bool { return e.partOf(s.regionIndex) != nil }))
+		}
 		s.atKnots(r.splitting)
 		s.branchesAfar(r)
 	}
@@ -296,6 +295,10 @@ func (s *search) run(r *roll) {
 		s.unitsAfar(r)
 	}
 }
+
+// sweepsAll reports whether the region's plain lines are swept for other regions' events too. An agent is
+// shown few of those, and has no list of the regions that are near to each line.
+func (s *search) sweepsAll() bool { return s.reach != nil && s.inside != nil }
 
 // A sighted pair is one that an estimate has not ruled out.
 type sighted struct {
@@ -318,8 +321,8 @@ func (s *search) visitSighted(runs [][]sighted) {
 // A scout estimates the pairs of some targets, beside other scouts. So it changes nothing of its search.
 type scout struct {
 	*search
-	shares []float64 // scratch
-	found  []sighted
+	shares, byPort []float64 // scratch
+	found          []sighted
 }
 
 // note takes a pair, and the most that its target may carry.
@@ -354,7 +357,9 @@ func (s *search) branchesAfar(r *roll) {
 		first := away // of those that leave the target alone, which stands for them all
 		switch t := s.targets[at]; {
 		case t.index >= 0 && !s.branches[t.index].unmoved():
-			s.fromAllAfar(at, r)
+			if !s.sweepsAll() || s.isTie(at) || s.branches[t.index].needsFineParts() {
+				s.fromAllAfar(at, r)
+			}
 			return
 		case s.roomMW(at) >= 0:
 			return
@@ -387,6 +392,7 @@ func (s *scout) fromAllAfar(at int, r *roll) {
 // fromAfar searches one target, for the events that have a part in the region at an index, and reach it only through the skeleton.
 // If none of an event's parts moves the target by its share of the room, then all together do not fill it.
 func (s *scout) fromAfar(at, regionIndex int, reach float64, events []*event) {
+	var shares []float64
 	stale, roomMW, isLine := -1.0, s.roomMW(at), !s.isTie(at)
 	if isLine && regionIndex == s.regionIndex {
 		return
@@ -399,9 +405,9 @@ func (s *scout) fromAfar(at, regionIndex int, reach float64, events []*event) {
 			continue
 		}
 		if stale < 0 {
-			stale = s.fill(s.shares, s.targets[at].index, regionIndex, true)
+			shares, stale = s.portShares(s.targets[at].index, regionIndex)
 		}
-		movedMW := float64(len(e.parts)) * e.movedBy(regionIndex, s.shares)
+		movedMW := float64(len(e.parts)) * e.movedBy(regionIndex, shares)
 		s.note(at, e, math.Abs(s.flowsMW[at]+movedMW)+(stale+noFactor)*e.strengthMW+signedMW)
 	}
 }

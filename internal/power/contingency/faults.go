@@ -22,8 +22,9 @@ type faults struct {
 	fleet    *Fleet // nil unless the pool may lose a unit
 	solved   *fleet // the same
 	remnants []Fleet
-	all      []*fault // from number 1; nil for one that has no branch in service
-	counts   []Count  // by region
+	all      []*fault    // from number 1; nil for one that has no branch in service
+	counts   []Count     // by region
+	regionOf map[int]int // the index of the one that owns each branch
 }
 
 // A source is what a holding was made from.
@@ -58,7 +59,7 @@ func (c *Screener) useNamed() {
 		regions := len(c.patches)
 		*n = faults{sources: make([]source, regions), holdings: make([]holding, regions), all: make([]*fault, len(list))}
 	}
-	changed := make([]bool, len(c.patches))
+	changed, switched := make([]bool, len(c.patches)), make([]bool, len(c.patches))
 	spread(len(c.patches), func(i int) {
 		v := &c.views[i]
 		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle, v.Terminals, v.Capacities}
@@ -66,10 +67,27 @@ func (c *Screener) useNamed() {
 		changed[i] = was.patch != is.patch || was.inside != is.inside || !sameInputs
 		if changed[i] {
 			n.sources[i], n.holdings[i] = is, is.patch.holdingOf(v)
+			switched[i] = was.patch != is.patch || was.inside != is.inside
+			is.exposure()
 		}
 	})
+	if slices.Contains(switched, true) {
+		n.findOwners(len(c.places))
+	}
 	if slices.Contains(changed, true) {
 		c.findFaults()
+	}
+}
+
+// findOwners is told about how many branches there are. If liars give several one number, the first region has it.
+func (n *faults) findOwners(branches int) {
+	n.regionOf = make(map[int]int, 2*branches)
+	for i, s := range slices.Backward(n.sources) {
+		for _, t := range s.exposure().targets {
+			if t.index < 0 || s.patch.owns(t.index) {
+				n.regionOf[t.id] = i
+			}
+		}
 	}
 }
 
@@ -81,6 +99,9 @@ func (c *Screener) findFaults() {
 		n.fleet = c.skeleton.solveFleet(func(i int) []float64 { return n.holdings[i].capacitiesMW })
 	}
 	fleet := c.skeleton.fleetOf(n.fleet)
+	if fleet != nil {
+		spread(len(n.sources), func(i int) { n.sources[i].exposure().fleetMW(fleet) })
+	}
 	var hubs []int
 	for i, h := range n.holdings {
 		x, isHub := n.sources[i].exposure(), false
@@ -101,7 +122,7 @@ func (c *Screener) findFaults() {
 	c.briefed = nil
 	spread(len(parts), func(i int) {
 		if len(parts[i]) > 0 {
-			n.all[i] = c.skeleton.newFault(i+1, c.contingencies, parts[i], n.busy, fleet, before[i]).vetted()
+			n.all[i] = c.skeleton.newFault(i+1, c.contingencies, parts[i], n.busy, fleet, before[i]).vetted(c.longestTie)
 		}
 	})
 	c.findRemnants(before)
@@ -167,18 +188,13 @@ func (c *Screener) describeNamed(n Name) (pair Pair, real bool) {
 	if f == nil {
 		return pair, false
 	}
-	regions := c.everywhere
-	if at, found := c.places[n.Line]; found {
-		regions = []int{at.regionIndex}
+	i, found := c.named.regionOf[n.Line]
+	if !found {
+		return pair, false
 	}
-	for _, i := range regions {
-		x := c.named.sources[i].exposure()
-		if at, found := x.at[n.Line]; found {
-			pair, real = x.pair(&c.views[i], at, f)
-			pair.Name = n
-			break
-		}
-	}
+	x := c.named.sources[i].exposure()
+	pair, real = x.pair(&c.views[i], x.at[n.Line], f)
+	pair.Name = n
 	return pair, real
 }
 

@@ -54,7 +54,8 @@ type trip struct {
 	tame          *wideTrip   // nil unless it is
 	regular       bool
 	doubted       bool            // likewise, because too little goes round it
-	onTies        func() float64  // see tieFactor
+	vetting       sync.Once       // sets the next
+	onTies        float64         // see tieFactor
 	angles        []sparse.Vector // nil unless it is sharpened: the skeleton's, when the weight of each that opens is sent along it
 	fromLeads     [][]float64     // H, by branch that opens and then by lead: see pickup.go
 }
@@ -114,10 +115,12 @@ func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, 
 
 // vetted has a new fault's fate allow for what it does to the ties, which may take solves on the whole skeleton. The replicas
 // and the regions that have a part do so. Any other is shown only what those have found to be guarded.
-func (f *fault) vetted() *fault {
+// longestTie is no less than the length of any tie's trail. It only spares work.
+func (f *fault) vetted(longestTie float64) *fault {
 	if f.fate == guarded {
-		f.magnified = !within(MostFactor, f.onTies())
-		if !within(maxFactor, f.onTies()) {
+		f.vetting.Do(func() { f.onTies = f.tieFactor(longestTie) })
+		f.magnified = !within(MostFactor, f.onTies)
+		if !within(maxFactor, f.onTies) {
 			f.fate = singular
 		}
 	}
@@ -159,7 +162,7 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	if !solve() {
 		return t
 	}
-	t.regular, t.onTies = true, sync.OnceValue(t.tieFactor)
+	t.regular = true
 	if len(t.leads) > 0 {
 		t.measureLeads()
 	}
@@ -268,7 +271,8 @@ func (t *trip) carriedWithLifts(l *branch) []sparse.Wide {
 // tripTrails has the trail of each branch that a trip opens, or an empty one until that is needed.
 type tripTrails struct {
 	opened [grid.MaxMembers][]float64
-	signed []float64 // scratch
+	signed []float64 // this and the next are scratch
+	shared []sparse.Stretch
 }
 
 var spareTrails = sync.Pool{New: func() any { return new(tripTrails) }}
@@ -296,17 +300,33 @@ func (t *trip) carriedAlong(trails *tripTrails, l *branch) []float64 {
 			shares[i] = FlowAt(k.terms, sparse.Plain(l.shares())) / k.mwPerRad
 		default:
 			if trail == nil {
-				trail = s.signedTrail(l, trails.signed)
-				trails.signed = trail
+				trail = t.signedTrail(trails, l)
 			}
-			if len(trails.opened[i]) == 0 {
-				trails.opened[i] = s.trail(k, trails.opened[i])
-			}
-			shared := s.trails[l.regionIndex]().Shared(s.trails[k.regionIndex](), nil)
-			shares[i] = sparse.Product(trail, trails.opened[i], shared) / k.mwPerRad
+			trails.shared = s.trails[l.regionIndex]().Shared(s.trails[k.regionIndex](), trails.shared[:0])
+			shares[i] = sparse.Product(trail, t.trailOf(trails, i), trails.shared) / k.mwPerRad
 		}
 	}
 	return shares
+}
+
+// trailOf returns that of the i-th branch to open.
+func (t *trip) trailOf(trails *tripTrails, i int) []float64 {
+	if len(trails.opened[i]) == 0 {
+		trails.opened[i] = t.skeleton.trail(&t.opened[i].branch, trails.opened[i])
+	}
+	return trails.opened[i]
+}
+
+// signedTrail returns that of a branch, which is often one that opens.
+func (t *trip) signedTrail(trails *tripTrails, l *branch) []float64 {
+	for i := range t.opened {
+		if l == &t.opened[i].branch {
+			trails.signed = append(trails.signed[:0], t.trailOf(trails, i)...)
+			return t.skeleton.trails[l.regionIndex]().Sign(trails.signed)
+		}
+	}
+	trails.signed = t.skeleton.signedTrail(l, trails.signed)
+	return trails.signed
 }
 
 // factorsFrom takes what a branch carries of 1 MW sent along each that opens.
@@ -325,7 +345,7 @@ func (t *trip) factorsFrom(shares, factors []float64) []float64 {
 }
 
 // tieFactor is the largest on any tie, or 0 if that is known to be ordinary. It is large if the trip leaves a capacitor nearly cancelling a loop.
-func (t *trip) tieFactor() (largest float64) {
+func (t *trip) tieFactor(longestTie float64) (largest float64) {
 	const usualStrength = 30 // a transformer's is under 10, and it takes a solve for each branch to look at the ties
 	s, strength := t.skeleton, 0.0
 	for j := range t.opened {
@@ -339,6 +359,9 @@ func (t *trip) tieFactor() (largest float64) {
 		largest = max(largest, dense.Largest(t.factorsFrom(t.carriedBy(lifted[i]), nil)))
 	}
 	if !s.capacitors || t.wide == nil && (strength <= usualStrength || t.netStrength() <= usualStrength) {
+		return largest
+	}
+	if t.wide == nil && !math.IsInf(longestTie, 1) && within(MostFactor/2, t.length()*longestTie) {
 		return largest
 	}
 	var angles [][]float64
@@ -370,58 +393,90 @@ func (t *trip) tieFactor() (largest float64) {
 	return largest
 }
 
+// inflowsOf returns each part's, if one of the branches that open carries 1 MW.
+func (t *trip) inflowsOf(k int, each func(regionIndex int, inflow []float64)) {
+	sentMW := make([]float64, len(t.members))
+	for j := range t.opened {
+		sentMW[j] = t.gains[j][k]
+	}
+	for i := range t.opened {
+		l := &t.opened[i]
+		if !slices.ContainsFunc(t.opened[:i], func(other lost) bool { return other.part == l.part }) {
+			each(l.branch.regionIndex, t.inflow(sentMW, l.part))
+		}
+	}
+}
+
 // netStrength is how many MW the trip moves among the skeleton's buses, if each branch that opens carries 1 MW.
 // Branches that meet at a bus have large gains, but most of what those send cancels.
 func (t *trip) netStrength() (mw float64) {
-	sentMW := make([]float64, len(t.members))
 	for k := range t.opened {
-		for j := range t.opened {
-			sentMW[j] = t.gains[j][k]
+		byBus := map[int]float64{}
+		var buses []int
+		t.inflowsOf(k, func(j int, inflow []float64) {
+			if t.isInOnePart() {
+				mw += transferMW(inflow)
+				return
+			}
+			for port, more := range inflow {
+				bus := t.skeleton.ports[j][port]
+				byBus[bus], buses = byBus[bus]+more, append(buses, bus)
+			}
+		})
+		for _, bus := range buses {
+			mw, byBus[bus] = mw+math.Abs(byBus[bus])/2, 0
 		}
-		mw += transferMW(t.inflow(sentMW, func(*lost) bool { return true }))
 	}
 	return mw
 }
 
-// inflow is what comes out at the skeleton's buses, when so much is sent along each of some members or put in at a lead.
-func (t *trip) inflow(sentMW []float64, counts func(*lost) bool) []Term {
-	byBus, giveBack := t.skeleton.borrow()
-	defer giveBack()
-	each := func(do func(i int, terms []Term)) {
-		for i := range t.members {
-			if counts(&t.members[i]) {
-				do(i, t.members[i].branch.terms)
+func (t *trip) isInOnePart() bool {
+	return !slices.ContainsFunc(t.opened, func(k lost) bool { return k.part != t.opened[0].part })
+}
+
+// length bounds that of the trail of the trip's inflow, if one of the branches that open carries 1 MW.
+// No branch's factor is more than that times the length of its own trail, but for the lifts.
+func (t *trip) length() (longest float64) {
+	var trail []float64
+	for k := range t.opened {
+		length := 0.0
+		t.inflowsOf(k, func(j int, inflow []float64) {
+			trail = t.skeleton.trails[j]().Sum(trail, inflow)
+			length += math.Sqrt(dense.Dot(trail, trail))
+		})
+		longest = max(longest, length)
+	}
+	return longest
+}
+
+// inflow is what comes out at the ports of one part's region, when so much is sent along each of the members or put in at a lead.
+// It is nil if none of that part's members has terms.
+func (t *trip) inflow(sentMW []float64, part int) (byPort []float64) {
+	s := t.skeleton
+	for i := range t.members {
+		k := &t.members[i].branch
+		if t.members[i].part != part || len(k.terms) == 0 {
+			continue
+		}
+		if byPort == nil {
+			byPort = make([]float64, len(s.ports[k.regionIndex]))
+		}
+		perTerm, first, end := sentMW[i]/k.mwPerRad, s.start[k.regionIndex], s.start[k.regionIndex+1]
+		for _, term := range k.terms {
+			port := term.Bus - first
+			if port < 0 || term.Bus >= end {
+				port = s.port(k.regionIndex, term.Bus)
 			}
+			byPort[port] += float64(perTerm * term.MWPerRad)
 		}
 	}
-	most := 0
-	each(func(_ int, terms []Term) {
-		most = max(most, len(terms))
-		for _, term := range terms {
-			byBus[term.Bus] = 0
-		}
-	})
-	each(func(i int, terms []Term) {
-		perTerm := sentMW[i] / t.members[i].branch.mwPerRad
-		for _, term := range terms {
-			byBus[term.Bus] += float64(perTerm * term.MWPerRad)
-		}
-	})
-	net := make([]Term, 0, most)
-	each(func(_ int, terms []Term) {
-		for _, term := range terms {
-			if mw := byBus[term.Bus]; mw != 0 {
-				net, byBus[term.Bus] = append(net, Term{term.Bus, mw}), 0
-			}
-		}
-	})
-	return net
+	return byPort
 }
 
 // transferMW is how much an inflow moves from some buses to others, if it adds up to nothing.
-func transferMW(inflow []Term) (mw float64) {
-	for _, t := range inflow {
-		mw += math.Abs(t.MWPerRad)
+func transferMW(inflow []float64) (mw float64) {
+	for _, more := range inflow {
+		mw += math.Abs(more)
 	}
 	return mw / 2
 }

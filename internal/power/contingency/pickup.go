@@ -72,6 +72,9 @@ type Pickup struct {
 // inject returns the region's angles if some buses put in so much, and what comes out at the boundary. held may be nil.
 func (in *Inside) inject(injections Capacities, held []float64) (angles sparse.Vector, boundaryMW []float64) {
 	angles = sparse.NewVector(injections.ByBus(in.paths.Nodes()), in.stiff)
+	if in.stiff {
+		return angles, angles.SolveHeavy(in.paths.Factor(), sparse.Plain(held))
+	}
 	return angles, angles.Solve(in.paths.Factor(), sparse.Plain(held)).Coarse
 }
 
@@ -347,9 +350,30 @@ func (e *event) pickUp() {
 	}
 }
 
-// byColumns searches the region's lines for one event, and its ties too if that is felt everywhere. afterMW is scratch space.
-func (s *search) byColumns(e *event, afterMW []float64) {
-	columns := s.columnsOf(s.effectOf(e.fault), e.feltEverywhere())
+// byColumns searches the region's lines for some events, and its ties too for those that are felt everywhere.
+func (s *search) byColumns(events []*event) {
+	s.findColumns(events)
+	const atOnce = 64 // each visit may raise a floor, which spares the later events
+	for some := range slices.Chunk(events, atOnce) {
+		columns, fleetsMW := make([][][]float64, len(some)), make([][]float64, len(some))
+		for i, e := range some {
+			columns[i] = s.columnsOf(s.effectOf(e.fault), e.feltEverywhere())
+			if len(e.units) > 0 {
+				fleetsMW[i] = s.fleetMW(e.fleet)
+			}
+		}
+		s.visitSighted(dense.MapRuns(len(some), 3*len(s.targets), func(from, to int) (found []sighted) {
+			afterMW := make([]float64, len(s.targets))
+			for i := from; i < to; i++ {
+				found = s.sightByColumns(some[i], columns[i], fleetsMW[i], afterMW, found)
+			}
+			return found
+		}))
+	}
+}
+
+// sightByColumns adds to a list the pairs of one event that may be over their floors. afterMW is scratch space.
+func (s *search) sightByColumns(e *event, columns [][]float64, fleetMW, afterMW []float64, found []sighted) []sighted {
 	if len(columns) > 0 {
 		afterMW = afterMW[:len(columns[0])]
 	}
@@ -357,26 +381,20 @@ func (s *search) byColumns(e *event, afterMW []float64) {
 	for i, column := range columns {
 		dense.AddScaled(afterMW, e.sentMW[i], column)
 	}
-	var fleetMW []float64
-	if len(e.units) > 0 {
-		fleetMW = s.fleetMW(e.fleet)
-	}
 	const smallFactor = 1e-3 // more than the columns can be off by
 	island, share, doubtMW := -1, 0.0, smallFactor*e.sizeMW+signedMW
 	for at, mw := range afterMW {
-		if math.IsInf(s.floorsMW[at], 1) {
-			continue
-		}
-		if len(e.units) > 0 {
+		if fleetMW != nil {
 			if own := s.islands[at]; own != island {
 				island, share = own, e.risenIn(own)
 			}
 			mw += share * fleetMW[at]
 		}
-		if !(math.Abs(mw)+doubtMW <= s.floorsMW[at]) {
-			s.visit(at, e)
+		if mostMW := math.Abs(mw) + doubtMW; !(mostMW <= s.floorsMW[at]) && !math.IsInf(s.floorsMW[at], 1) {
+			found = append(found, sighted{at, e, mostMW})
 		}
 	}
+	return found
 }
 
 func (e *event) risenIn(island int) float64 {

@@ -62,7 +62,7 @@ func (c *Screener) findRemnants(before []*fault) {
 			parts[k] = n.sources[part.Index].exposure().pickingUp(n.holdings[part.Index].part(f.number), f.number, fleet)
 		}
 		n.remnants = append(n.remnants, *remnant)
-		n.all[i] = c.skeleton.newFault(f.number, c.contingencies, parts, n.busy, fleet, before[i]).vetted()
+		n.all[i] = c.skeleton.newFault(f.number, c.contingencies, parts, n.busy, fleet, before[i]).vetted(c.longestTie)
 		c.workNs += faultNs
 	}
 }

@@ -104,7 +104,8 @@ func (f *fault) losesIn(island int) bool {
 
 // byLever is fromAfar for some events of one kind that lose units.
 func (s *scout) byLever(at int, l lever, events []*event) {
-	flowMW, stale, shares := s.flowsMW[at], -1.0, s.shares
+	var shares []float64
+	flowMW, stale := s.flowsMW[at], -1.0
 	if !s.isTie(at) && l.regionIndex == s.regionIndex {
 		return
 	}
@@ -117,13 +118,13 @@ func (s *scout) byLever(at int, l lever, events []*event) {
 			continue
 		}
 		if stale < 0 {
-			stale = s.fill(shares, s.targets[at].index, l.regionIndex, true)
+			shares, stale = s.portShares(s.targets[at].index, l.regionIndex)
 		}
 		movedMW := e.movedBy(l.regionIndex, shares)
 		for g, u := range e.units {
 			if k := len(e.opened) + g; e.members[k].branch.regionIndex == l.regionIndex {
 				// Stale shares are bounded only in their differences, so the level takes the place of the hub's.
-				movedMW += e.sentMW[k] * (l.level - shares[s.skeleton.ports[l.regionIndex][0]])
+				movedMW += e.sentMW[k] * (l.level - shares[0])
 				if u.island == s.islands[at] {
 					movedMW -= e.sentMW[k] * l.share
 				}

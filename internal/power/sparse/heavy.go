@@ -18,6 +18,7 @@ type links struct {
 	once    sync.Once
 	nearest []int32 // by removal: the neighbour with the largest share
 	heavy   []int   // the removals whose edge to that neighbour weighs over heavyWeight, ascending
+	isHeavy []bool  // by removal
 }
 
 // links are found on first need, since plain solves have no use for them.
@@ -27,7 +28,7 @@ func (f *Factor) links() *links {
 }
 
 func (l *links) find(f *Factor) {
-	l.nearest = make([]int32, len(f.removals))
+	l.nearest, l.isHeavy = make([]int32, len(f.removals)), make([]bool, len(f.removals))
 	for k, r := range f.removals {
 		to, share := f.star(k)
 		top := 0
@@ -38,7 +39,7 @@ func (l *links) find(f *Factor) {
 		}
 		l.nearest[k] = to[top]
 		if math.Abs(share[top]/r.inverse) > heavyWeight {
-			l.heavy = append(l.heavy, k)
+			l.heavy, l.isHeavy[k] = append(l.heavy, k), true
 		}
 	}
 }
@@ -67,8 +68,8 @@ func (v Vector) ReduceHeavy(f *Factor) {
 }
 
 // SolveHeavy is [Vector.Solve] with fine parts only across heavy edges. Its potentials have just a float64's digits, but
-// so has the flow on every edge. That is all that a step of iterative refinement needs.
-func (v Vector) SolveHeavy(f *Factor, held Vector) {
+// so has the flow on every edge. That is all that a step of iterative refinement needs. It returns the equivalent injections at the kept nodes.
+func (v Vector) SolveHeavy(f *Factor, held Vector) (reduced []float64) {
 	v.ReduceHeavy(f)
 	l := f.links()
 	arrived := make([]float64, len(l.heavy))
@@ -77,7 +78,7 @@ func (v Vector) SolveHeavy(f *Factor, held Vector) {
 	}
 	clear(v.Fine)
 	for i, node := range f.Kept {
-		v.Coarse[node] = 0
+		reduced, v.Coarse[node] = append(reduced, v.Coarse[node]), 0
 		if len(held.Coarse) > 0 {
 			v.Set(node, held.At(i))
 		}
@@ -86,6 +87,7 @@ func (v Vector) SolveHeavy(f *Factor, held Vector) {
 	for i, k := range slices.Backward(l.heavy) {
 		v.stepFrom(f, k, l.nearest[k], arrived[i])
 	}
+	return reduced
 }
 
 // Gather returns the trail of some injections at the nodes of these trails, given what a Reduce has made of those.

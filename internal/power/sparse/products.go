@@ -73,7 +73,7 @@ func (p *Paths) beginLanes(pushes []Push, first int) *walk {
 		}
 	}
 	w := p.begin(edges)
-	p.reduceLanes(w, own)
+	p.reduceLanes(w, own, nil)
 	return w
 }
 

@@ -85,8 +85,7 @@ func (t *Tour) SweepPushes(pushes []Push, held []dense.Lanes, show func(i int, f
 func (t *Tour) sweep(along []int, pushes, stiff []Push, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
 	p, w := t.paths, t.paths.begin(along)
 	defer p.end(w)
-	p.reduceLanes(w, pushes)
-	p.reduceWidely(w, stiff)
+	p.reduceLanes(w, pushes, stiff)
 	w.potentials = slices.Grow(w.potentials[:0], len(held)+p.height)[:len(held)+p.height]
 	copy(w.potentials, held)
 	t.extend(w, w.potentials, show)
@@ -111,27 +110,35 @@ func (t *Tour) reach(w *walk, x []dense.Lanes, v visit) {
 	}
 }
 
-// reduceWidely adds to what arrives, for some pushes whose two ends all but cancel. It takes fine parts.
-func (p *Paths) reduceWidely(w *walk, pushes []Push) {
-	if len(pushes) == 0 {
-		return
-	}
-	part, x := p.held().restrict(p, w), w.zeros(p.Nodes())
-	for _, push := range pushes {
-		p.send(x, push.Edge, Wide{Coarse: push.Amount})
-		x.Reduce(part)
-		for i, r := range part.removals {
-			w.arrived[i][push.Solve] += x.Coarse[r.node]
-			x.Set(int(r.node), Wide{})
-		}
-		for _, node := range part.Kept {
-			x.Set(node, Wide{})
-		}
-	}
+// A passed amount has arrived at a removal, in one lane, and has been shared among its neighbours.
+type passed struct {
+	place, lane int
+	amount      float64
 }
 
-// reduceLanes works out what arrives at each removal that the walk has reached.
-func (p *Paths) reduceLanes(w *walk, pushes []Push) {
+// mergeEnds takes a push whose two ends all but cancel, as ReduceHeavy does. What is left then arrives as any other injection would.
+func (p *Paths) mergeEnds(w *walk, push Push, all []passed) []passed {
+	f, x := p.held(), w.zeros(p.Nodes())
+	p.send(x, push.Edge, Wide{Coarse: push.Amount})
+	for k := p.lowest[push.Edge]; k >= 0; k = p.parent[k] {
+		node, place := int(f.removals[k].node), int(w.place[k]-1)
+		switch amount := x.Coarse[node]; {
+		case amount == 0:
+			continue
+		case f.links().isHeavy[k]:
+			x.passOn(f, int(k), f.links().nearest[k])
+			all = append(all, passed{place, push.Solve, amount})
+		default:
+			w.arrived[place][push.Solve] += amount
+		}
+		x.Set(node, Wide{})
+	}
+	x.Set(f.Kept[0], Wide{})
+	return all
+}
+
+// reduceLanes works out what arrives at each removal that the walk has reached. Some of the pushes are along stiff edges.
+func (p *Paths) reduceLanes(w *walk, pushes, stiff []Push) {
 	var kept dense.Lanes // which nothing reads
 	w.arrived = slices.Grow(w.arrived[:0], len(w.reached))[:len(w.reached)]
 	clear(w.arrived)
@@ -145,12 +152,22 @@ func (p *Paths) reduceLanes(w *walk, pushes []Push) {
 		at(p.edges[push.Edge].From)[push.Solve] += push.Amount
 		at(p.edges[push.Edge].To)[push.Solve] -= push.Amount
 	}
+	var merged []passed
+	for _, push := range stiff {
+		merged = p.mergeEnds(w, push, merged)
+	}
+	f, places := p.held(), []int32(nil)
 	for i, k := range w.reached {
-		to, share := p.factor.star(int(k))
-		for j, node := range to {
-			if p.removal[node] >= 0 {
-				dense.AddScaled(at(int(node))[:], share[j], w.arrived[i][:])
+		to, share := f.star(int(k))
+		places = places[:0]
+		for _, node := range to {
+			if next := p.removal[node]; next >= 0 { // the kept node is the last
+				places = append(places, w.place[next]-1)
 			}
 		}
+		dense.Spread(&w.arrived[i], w.arrived, places, share)
+	}
+	for _, m := range merged {
+		w.arrived[m.place][m.lane] += m.amount
 	}
 }
