@@ -15,7 +15,7 @@ func TestAPoolBeyondTheSupportedSizeIsNotFounded(t *testing.T) {
 	_, initErr := Init(dir, InitOptions{Replicas: 3, Regions: []*grid.Region{{ID: 1, Buses: make([]grid.Bus, buses)}}})
 	_, assembleErr := Assemble("large", pool.Settings{}, []*pool.Member{{Party: pool.Agent(1), Territory: pool.Territory{Buses: make([]int, buses)}}})
 	for _, err := range []error{initErr, assembleErr} {
-		if err == nil || !strings.Contains(err.Error(), "100001 buses, and Tieline supports") {
+		if err == nil || !strings.Contains(err.Error(), "200001 buses, and Tieline supports") {
 			t.Errorf("the error is %v", err)
 		}
 	}

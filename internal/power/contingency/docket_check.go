@@ -237,7 +237,11 @@ func (n *namedAudit) eachPair(do visit) (err error) {
 		for _, number := range slices.Sorted(maps.Keys(n.events)) {
 			events = append(events, n.events[number][published])
 		}
-		s.run(newRoll(events, len(n.skeleton.regions)))
+		r := newRoll(events, len(n.skeleton.regions))
+		if w := n.brief.filing; n.screener != nil && w != nil && w == n.screener.briefed { // a replica is auditing its own work
+			r.grownMW = w.grownMW[published]
+		}
+		s.run(r)
 	}
 	return err
 }

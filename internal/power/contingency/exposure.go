@@ -228,6 +228,10 @@ type roll struct {
 	topsMW   [kinds][]float32
 	regions  []int // that have any which loses only branches
 
+	// grownMW is nil unless the events are among a set that a replica has counted: see sighting.go. whole says that they are all of it.
+	grownMW []float32
+	whole   bool
+
 	fleet   *fleet
 	islands map[int]*islandRoll
 }
@@ -382,24 +386,31 @@ func (s *scout) fromAllAfar(at int, r *roll) {
 		return
 	}
 	roomMW, topsMW := s.roomMW(at), r.topsMW[branchesOnly]
-	for _, n := range s.watchOf(i).near {
-		if !(float64(n.reach)*float64(topsMW[n.index]) <= roomMW) {
-			s.fromAfar(at, int(n.index), float64(n.reach), byRegion[n.index])
+	near := s.watchOf(i).near
+	for k := range near {
+		n, j := &near[k], int(near[k].index)
+		if float64(n.reach)*float64(topsMW[j]) <= roomMW || r.grownMW != nil && n.seenNamed.spares(n.reach, float32(roomMW), r.grownMW[j]) {
+			continue
+		}
+		movedMW := s.fromAfar(at, j, float64(n.reach), byRegion[j])
+		if r.whole {
+			n.seenNamed = sightingOf(movedMW, r.grownMW[j])
 		}
 	}
 }
 
 // fromAfar searches one target, for the events that have a part in the region at an index, and reach it only through the skeleton.
 // If none of an event's parts moves the target by its share of the room, then all together do not fill it.
-func (s *scout) fromAfar(at, regionIndex int, reach float64, events []*event) {
+// It returns the most that any part may move the target, times the number of its event's parts.
+func (s *scout) fromAfar(at, regionIndex int, reach float64, events []*event) (mostMW float64) {
 	var shares []float64
 	stale, roomMW, isLine := -1.0, s.roomMW(at), !s.isTie(at)
 	if isLine && regionIndex == s.regionIndex {
-		return
+		return 0
 	}
 	for _, e := range events {
-		if reach*e.strengthMW <= roomMW {
-			return
+		if restMW := reach * e.strengthMW; restMW <= lookShare*roomMW {
+			return max(mostMW, restMW)
 		}
 		if isLine && e.partOf(s.regionIndex) != nil {
 			continue
@@ -407,7 +418,9 @@ func (s *scout) fromAfar(at, regionIndex int, reach float64, events []*event) {
 		if stale < 0 {
 			shares, stale = s.portShares(s.targets[at].index, regionIndex)
 		}
-		movedMW := float64(len(e.parts)) * e.movedBy(regionIndex, shares)
-		s.note(at, e, math.Abs(s.flowsMW[at]+movedMW)+(stale+noFactor)*e.strengthMW+signedMW)
+		movedMW, doubtMW := float64(len(e.parts))*e.movedBy(regionIndex, shares), (stale+noFactor)*e.strengthMW+signedMW
+		s.note(at, e, math.Abs(s.flowsMW[at]+movedMW)+doubtMW)
+		mostMW = max(mostMW, math.Abs(movedMW)+doubtMW)
 	}
+	return mostMW
 }

@@ -24,6 +24,8 @@ type faults struct {
 	remnants []Fleet
 	all      []*fault    // from number 1; nil for one that has no branch in service
 	counts   []Count     // by region
+	last     []*event    // by number: see countNamedGrowth
+	grownMW  []float32   // by region, likewise
 	regionOf map[int]int // the index of the one that owns each branch
 }
 
@@ -252,12 +254,14 @@ func (f *Flow) beginNamed(topsMW []float32) *namedScreening {
 	dense.InRuns(len(events), eventNs, func(from, to int) {
 		for i, fault := range f.c.named.all[from:to] {
 			if fault != nil && fault.fate == guarded {
-				events[from+i] = fault.at(func(k *lost) float64 { return s.flows[k.branch.regionIndex].on(k.Branch).mw })
+				if e := fault.at(func(k *lost) float64 { return s.flows[k.branch.regionIndex].on(k.Branch).mw }); !math.IsNaN(e.sizeMW) {
+					events[from+i] = e
+				}
 			}
 		}
 	})
-	events = slices.DeleteFunc(events, func(e *event) bool { return e == nil || math.IsNaN(e.sizeMW) })
-	s.roll = newRoll(events, len(topsMW))
+	s.roll = newRoll(slices.DeleteFunc(slices.Clone(events), func(e *event) bool { return e == nil }), len(topsMW))
+	s.roll.grownMW, s.roll.whole = f.c.named.countNamedGrowth(events), true
 	for j := range topsMW {
 		s.floorsMW = append(s.floorsMW, slices.Repeat([]float64{math.Inf(1)}, len(f.c.patches[j].watches)))
 		for k := range kinds {

@@ -80,3 +80,19 @@ func (c *Screener) TameErrors() (errs []float64, lifted int) {
 	}
 	return errs, lifted
 }
+
+// WithholdSplitting leaves only its digest to the first contingency that splits a knot, if a brief shows more than one.
+func (b *Brief) WithholdSplitting() (withheld bool) {
+	var shown []*Entry
+	for _, s := range b.Docket.Starts {
+		for at := range s.Entries {
+			if kind(s.List/len(b.Tops)) == splitsKnot && len(s.Entries[at].Parts) > 0 {
+				shown = append(shown, &s.Entries[at])
+			}
+		}
+	}
+	if len(shown) > 1 {
+		shown[0].Parts, shown[0].Digest = nil, digestOf(digestsOf(shown[0].Parts))
+	}
+	return len(shown) > 1
+}

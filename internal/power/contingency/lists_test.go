@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
@@ -24,12 +25,14 @@ import (
 type lattice struct {
 	*rand.Rand
 	grid.Case
-	regionOf map[int]int
-	under    grid.Contingencies
-	ratesMW  map[int]float64 // by branch
-	flowsMW  map[int]float64 // local ones, likewise
-	known    map[int]*studied
-	readers  [regionCount]contingency.Reader
+	regionOf     map[int]int
+	under        grid.Contingencies
+	ratesMW      map[int]float64 // by branch
+	flowsMW      map[int]float64 // local ones, likewise
+	keepsRatings bool
+	tight        bool // every branch is just over after its worst contingency
+	known        map[int]*studied
+	readers      [regionCount]contingency.Reader
 	// These count the bytes of the dockets, whole and as they are sent.
 	wholeBytes, sentBytes int
 }
@@ -212,10 +215,14 @@ func (g *lattice) rate(s snapshot, f *contingency.Flow) (worstMW map[int]float64
 	f.EachNamedPair(func(_ int, pair contingency.Name, beforeMW, afterMW float64) {
 		worstMW[pair.Line], nowMW[pair.Line] = max(worstMW[pair.Line], math.Abs(afterMW)), math.Abs(beforeMW)
 	})
-	for _, b := range g.Branches {
+	for i := 0; !g.keepsRatings && i < len(g.Branches); i++ {
+		b := g.Branches[i]
 		room := 1 + 2*g.Float64()
 		if g.IntN(12) == 0 {
 			room = math.Pow(g.Float64(), 2)
+		}
+		if g.tight {
+			room = 0.99
 		}
 		g.ratesMW[b.ID] = max(nowMW[b.ID]+room*(worstMW[b.ID]-nowMW[b.ID]), 1e-3)
 	}
@@ -261,13 +268,16 @@ func (g *lattice) deliver(briefs []*contingency.Brief) (arrived []*contingency.B
 	return arrived, nil
 }
 
-// audit returns the pairs that each region looks at, by index, and how many contingencies they are shown in all.
-func (s snapshot) audit(c *contingency.Screener, under grid.Contingencies, briefs []*contingency.Brief) (
-	seen []map[contingency.Name]float64, shown int, _ error) {
+func (s snapshot) standing(c *contingency.Screener, i int) contingency.Standing {
 	angles := func(region int) sparse.Vector { return s.angles[region-1] }
+	return contingency.Standing{View: s.views[i], Angles: angles, BackAngles: angles, Give: noGive, Named: c.CountNamed(i)}
+}
+
+// audit returns the pairs that each region looks at, by index, and how many contingencies they are shown in all.
+func (s snapshot) audit(c *contingency.Screener, patch func(i int) *contingency.Patch, briefs []*contingency.Brief) (
+	seen []map[contingency.Name]float64, shown int, _ error) {
 	for i, b := range briefs {
-		standing := contingency.Standing{View: s.views[i], Angles: angles, BackAngles: angles, Give: noGive, Named: c.CountNamed(i)}
-		a, err := c.Skeleton().Patch(i, &s.views[i], under).Open(standing, b)
+		a, err := patch(i).Open(s.standing(c, i), b)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -324,19 +334,29 @@ func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown in
 			return 0, 0, err
 		}
 		dockets = append(dockets, wire.Encode(committed{briefs[0].Docket}))
+		seenByReplica, _, err := s.audit(c, c.Patch, briefs)
+		if err != nil {
+			return 0, 0, err
+		}
 		briefs, err = g.deliver(briefs)
 		if err != nil {
 			return 0, 0, err
 		}
 		var seen []map[contingency.Name]float64
-		if seen, shown, err = s.audit(c, g.under, briefs); err != nil {
+		asAgent := func(i int) *contingency.Patch { return c.Skeleton().Patch(i, &s.views[i], g.under) }
+		if seen, shown, err = s.audit(c, asAgent, briefs); err != nil {
 			return 0, 0, err
 		}
-		truth.EachNamedPair(func(i int, pair contingency.Name, _, afterMW float64) {
+		truth.EachNamedPair(func(i int, pair contingency.Name, beforeMW, afterMW float64) {
+			if afterMW == beforeMW && g.keepsRatings { // the line may be over as it is, and then any one such pair stands for all
+				return
+			}
 			const signedMW = 4e-4 // by which a pair that is not shown may be over
 			rateMW := g.ratesMW[pair.Line]
-			if rateMW > 0 && math.Abs(afterMW) > rateMW+signedMW && math.Abs(seen[i][pair]-afterMW) > 1e-6 {
-				err = fmt.Errorf("region %d sees %+v at %g MW, but it carries %g of %g", i+1, pair, seen[i][pair], afterMW, rateMW)
+			for _, seenMW := range []float64{seen[i][pair], seenByReplica[i][pair]} {
+				if rateMW > 0 && math.Abs(afterMW) > rateMW+signedMW && math.Abs(seenMW-afterMW) > 1e-6 {
+					err = fmt.Errorf("region %d sees %+v at %g MW, but it carries %g of %g", i+1, pair, seenMW, afterMW, rateMW)
+				}
 			}
 		})
 		if err != nil {
@@ -362,5 +382,64 @@ func TestATameTripHasTheFactorsThatFinePartsGive(t *testing.T) {
 	}
 	if len(errs) < 30 || lifted < 10 || !(slices.Max(errs) <= 2e-10) { // a factor of 1e-10 counts as zero
 		t.Errorf("the factors of %d trips, of which %d have lifts, are off by up to %g", len(errs), lifted, slices.Max(errs))
+	}
+}
+
+// The ratings stay, so that most of a replica's looks are spared.
+func TestNoSightingHidesANamedPairAsTheFlowsDrift(t *testing.T) {
+	for seed := range longtest.Choose[uint64](2, 8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			g, kept := newLattice(3*seed), new(contingency.Screener)
+			for step := range longtest.Choose(4, 12) {
+				g.keepsRatings = step > 0
+				if _, _, err := g.play(t, kept); err != nil {
+					t.Fatalf("step %d: %v", step, err)
+				}
+			}
+		})
+	}
+}
+
+func TestEveryBranchFindsItsWorstPairBesideASplitKnot(t *testing.T) {
+	t.Parallel()
+	for seed := range longtest.Choose[uint64](1, 8) {
+		g := newLattice(4*seed + 2)
+		g.tight, g.under.Named = true, nil
+		for _, b := range g.Branches { // both breakers at a node of a ring
+			both := grid.NamedContingency{Branches: []int{b.ID - 1, b.ID}}
+			if b.ID > 1 && max(b.ReactancePU, g.Branches[b.ID-2].ReactancePU) < 1e-8 {
+				g.under.Named = append(g.under.Named, both)
+			}
+		}
+		if _, _, err := g.play(t, new(contingency.Screener)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// No branch has a rating, so the bounds rule out all else.
+func TestARegionMustBeShownWhatSplitsAKnotAtTheEndOfItsTie(t *testing.T) {
+	t.Parallel()
+	g, c, lies := newLattice(2), new(contingency.Screener), 0
+	s := g.snapshot(t)
+	f := s.flowIn(t, c, g.under)
+	briefs, err := f.Briefs(f.Grades(), make([][]contingency.Priced, len(s.views)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, b := range briefs {
+		told := pooltest.Copy(b)
+		if !told.WithholdSplitting() {
+			continue
+		}
+		lies++
+		_, err := c.Skeleton().Patch(i, &s.views[i], g.under).Open(s.standing(c, i), told)
+		if err == nil || !strings.Contains(err.Error(), "that matter here are not shown") {
+			t.Errorf("region %d: %v", i+1, err)
+		}
+	}
+	if lies == 0 {
+		t.Error("no region was shown two")
 	}
 }

@@ -54,7 +54,7 @@ func TestNoSightingHidesAPairWhateverARegionHasStated(t *testing.T) {
 						q.ratesMW[id] *= 0.9
 					}
 					for _, n := range w.near {
-						if n.spares(float32(nearlyFull*q.ratesMW[id]-flowMW), c.grownMW[n.index]) {
+						if n.seen.spares(n.reach, float32(nearlyFull*q.ratesMW[id]-flowMW), c.grownMW[n.index]) {
 							spared++
 						}
 					}

@@ -236,7 +236,7 @@ func (h *heir) widen(now, was *watch, drifts []float64) {
 	for k := range now.near {
 		n := &now.near[k]
 		change := float32(dense.Dot(drifts, h.sways.Row(int(n.index), 0, len(drifts))) + margin)
-		n.reach, n.stale, n.seen = (n.reach+change)*(1+1e-6), (n.stale+change)*(1+1e-6), sighting{}
+		*n = nearRegion{index: n.index, first: n.first, reach: (n.reach + change) * (1 + 1e-6), stale: (n.stale + change) * (1 + 1e-6)}
 	}
 	const slight = 1e-3 // of the list's bound: it is not worth asking whether the region is near
 	for r, order := range h.swaying {

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxContingencies bounds the length of a list of contingencies. "all" has no such bound.
-const MaxContingencies = 1 << 17
+const MaxContingencies = 1 << 19
 
 // Contingencies are the branches whose loss, one at a time, a dispatch must survive. The zero
 // value is none. In JSON they are "all", or a list of branch numbers.

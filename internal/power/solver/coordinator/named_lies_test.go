@@ -69,7 +69,7 @@ func docketLies() []docketLie {
 	foreign := func(d D) *contingency.Part { return &entryOf(d, 2).Parts[0] }
 	renumbered := func(number int) func(D, B) { return func(d D, _ B) { entryOf(d, 2).Number = number } }
 	return []docketLie{
-		{"not those of the pool", func(d D, _ B) { d.Tops = d.Tops[:11] }},
+		{"not those of the pool", func(d D, _ B) { d.Tops = d.Tops[:15] }},
 		{"not those of the pool", func(d D, _ B) { d.Busy = append(d.Busy, nil) }},
 		{"idle buses are misstated", func(d D, _ B) { d.Busy[0] = nil }},
 
@@ -97,7 +97,8 @@ func docketLies() []docketLie {
 
 		{"region 2 that matter here", func(d D, _ B) { withhold(d, 1) }},
 		{"region 3 that matter here", func(d D, _ B) { d.Tops[4+2] = math.MaxUint8 }},
-		{"region 3 that matter here", func(d D, _ B) { d.Tops[8+2] = 1 }}, // too weak for any bound, but the only one of its kind
+		{"region 3 that matter here", func(d D, _ B) { d.Tops[8+2] = math.MaxUint8 }},
+		{"region 3 that matter here", func(d D, _ B) { d.Tops[12+2] = 1 }}, // too weak for any bound, but the only one of its kind
 		{"4 has a price, but is not shown", func(_ D, own B) { renamePriced(own, 1, 4) }},
 
 		{"wrongly guarded against, or graded", func(d D, _ B) { entryOf(d, 2).Grade-- }},
