@@ -15,7 +15,7 @@
 // unless both lines are inside one region. So the pairs divide in two:
 //
 //   - A region screens its lines against the loss of its own lines (own.go), and lists the fullest
-//     pairs in the [Note] that goes with each report. It keeps no table of them: see factors.go.
+//     pairs in the [Note] that goes with each report. It keeps no table of them: see factors.go and tally.go.
 //   - The replicas screen every other pair (screener.go), from each region's sheet of [Line]s
 //     and the local flows in its notes. They keep a list of the regions that are near to each line
 //     (near.go), which outlasts a switching (switching.go).
@@ -27,5 +27,5 @@
 // A named contingency loses several branches (named.go, graph.go), and perhaps units (pickup.go, fleet.go). The replicas work it
 // out from the regions' [Part]s, and screen every line against it (faults.go). A brief's [Docket] lets each region do the same
 // for its own lines (docket.go). Both search as exposure.go, search_home.go and search_units.go do. The reach rules out
-// far contingencies that lose only branches, and levers.go those that lose units. See tame_trip.go for those that open a breaker.
+// far contingencies that lose only branches, and levers.go those that lose units. See tame_trip.go and lift.go for those that open a breaker.
 package contingency

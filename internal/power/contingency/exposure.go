@@ -128,8 +128,8 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 		}
 		return shares
 	}
-	if f.tame != nil && x.besideOpened(at, f.trip) {
-		x.findFactorsInKnots(e)
+	if breakers := x.besideOpened(f.trip); slices.Contains(breakers, at) {
+		x.findFactorsInKnots(e, breakers)
 		return e.factors[at]
 	}
 	moves, coupled := x.movable(at)

@@ -66,7 +66,7 @@ func (c *Screener) TameErrors() (errs []float64, lifted int) {
 			x := c.named.sources[i].exposure()
 			columns := x.wideColumns(wide)
 			for at, t := range x.targets {
-				for k, factor := range x.factors(at, f) {
+				for k, factor := range x.openedFactors(at, f) {
 					if !f.opens(t.id) {
 						worst = max(worst, math.Abs(factor-columns[k][at]))
 					}

@@ -406,8 +406,11 @@ func TestEveryBranchFindsItsWorstPairBesideASplitKnot(t *testing.T) {
 	for seed := range longtest.Choose[uint64](1, 8) {
 		g := newLattice(4*seed + 2)
 		g.tight, g.under.Named = true, nil
-		for _, b := range g.Branches { // both breakers at a node of a ring
+		for _, b := range g.Branches { // both breakers at a node of a ring, and with some a unit
 			both := grid.NamedContingency{Branches: []int{b.ID - 1, b.ID}}
+			if b.ID%3 == 0 {
+				both.Gens = []int{1 + b.ID%len(g.Gens)}
+			}
 			if b.ID > 1 && max(b.ReactancePU, g.Branches[b.ID-2].ReactancePU) < 1e-8 {
 				g.under.Named = append(g.under.Named, both)
 			}

@@ -381,6 +381,9 @@ func (s *search) sightByColumns(e *event, columns [][]float64, fleetMW, afterMW 
 	for i, column := range columns {
 		dense.AddScaled(afterMW, e.sentMW[i], column)
 	}
+	for _, at := range s.besideOpened(e.trip) { // the columns have too few digits for those
+		afterMW[at] = math.Inf(1)
+	}
 	const smallFactor = 1e-3 // more than the columns can be off by
 	island, share, doubtMW := -1, 0.0, smallFactor*e.sizeMW+signedMW
 	for at, mw := range afterMW {

@@ -16,13 +16,13 @@ import (
 
 // solveTame is solve for a trip that opens a stiff branch. It changes nothing unless it finds the trip tame.
 func (t *trip) solveTame() bool {
-	if len(t.leads) > 0 || slices.ContainsFunc(t.opened, lost.lacksDigits) {
+	if slices.ContainsFunc(t.opened, lost.lacksDigits) {
 		return false
 	}
 	trial := &trip{skeleton: t.skeleton, opened: slices.Clone(t.opened)}
 	for i, k := range t.opened {
 		ordinary := !k.branch.stiffTerms
-		if !ordinary {
+		if !ordinary && len(t.leads) == 0 { // no list is of those that split a knot and lose a unit too
 			trial.opened[i], ordinary = t.skeleton.lifted(k)
 		}
 		if !ordinary {
@@ -72,32 +72,20 @@ func (t *trip) blur() float64 {
 	return dense.Largest(t.gains...)
 }
 
-// besideOpened reports whether a target is a breaker in the same knot as one that a trip opens. Those
+// besideOpened lists the region's breakers that are in the same knot as one that a tame trip opens, ascending. Those
 // carry shares of 1, whose products with the gains cancel.
-func (x *exposure) besideOpened(at int, t *trip) bool {
-	if x.isTie(at) || !sparse.Stiff(x.inside.lines[at].MWPerRad) {
-		return false
-	}
-	knotOf, edges := x.inside.knots().of, x.inside.paths.Edges()
-	for i := range t.opened {
-		k, own := x.inside.line(t.opened[i].Branch)
-		if own && sparse.Stiff(edges[k].Weight) && knotOf[edges[k].From] == knotOf[edges[at].From] {
-			return true
-		}
-	}
-	return false
-}
-
-// findFactorsInKnots does so for all such breakers at once, since it takes solves for each member.
-func (x *exposure) findFactorsInKnots(e *effect) {
-	var breakers []int
-	for j := range e.opened {
-		if k, own := x.inside.line(e.opened[j].Branch); own && x.inside.knotOf(k) != nil {
+func (x *exposure) besideOpened(t *trip) (breakers []int) {
+	for i := 0; t.tame != nil && x.inside != nil && i < len(t.opened); i++ {
+		if k, own := x.inside.line(t.opened[i].Branch); own && x.inside.knotOf(k) != nil {
 			breakers = append(breakers, x.inside.knotOf(k).breakers...)
 		}
 	}
 	slices.Sort(breakers)
-	breakers = slices.Compact(breakers)
+	return slices.Compact(breakers)
+}
+
+// findFactorsInKnots does so for all such breakers at once, since it takes solves for each member.
+func (x *exposure) findFactorsInKnots(e *effect, breakers []int) {
 	couplings := make([][]sparse.Wide, len(e.opened))
 	for j := range e.opened {
 		couplings[j] = x.couplingsOn(breakers, e.opened[j].Branch)
