@@ -113,14 +113,50 @@ With node-breaker detail at a tenth of the substations, over a quarter of the li
 in every agent, and a column for every branch. But all that leaves the substation is small and known to 16 digits of its own. So a *tame* trip needs fine parts only among its
 members and the breakers beside them, and is bounded as any other is. In 678 tame trips no factor differed by more than 5 × 10⁻¹³ from the old way's.
 
-A trip is not tame if its breaker joins two boundary buses, if it loses a unit too, or if its gains magnify rounding. Those are now nearly all of the cost:
+At first a trip was not tame if its breaker joined two boundary buses, or if it lost a unit too. Those were then nearly all of the cost: 187 s of a switched interval's 206 in
+`10k+breakers=10+named=4300+lost-units=430+switch=10`.
 
-| after the change | cold | calm | switched or storm | peak |
-| --- | --- | --- | --- | --- |
-| `10k+breakers=10+named=4300+lost-units=430+switch=10` | 357 s | 3.3 | 206, of which 187 in those | 24 GB |
-| `10k+giant=22+regions=40+breakers=10`, that list, `storm=30` | 16 | 1.4 | 25, of which 16 in those | 1.6 GB |
+### A breaker between boundary buses
 
-There is no figure from before: the first did not end its first interval in the five minutes that it was given, on a loaded machine. The second was not tried.
+| option | verdict |
+| --- | --- |
+| Keep showing them to all, and solve several side by side | Not built. It leaves a column for every branch in every party. |
+| Give the whole knot one angle, and derive the injections from the solved angles | Not built. Every reader would still solve the whole skeleton to 32 digits. |
+| Raise the reach of each tie at a knot by 1 | Not built. A nearly full tie would then be shown most of its neighbour's list. |
+| **Solve the knot alone, and pass on what is left** | Chosen: [lift.go](../../internal/power/contingency/lift.go). It is a Schur complement, and changes no part. |
+
+The ties that end in the knot are not bounded by what is left. So such trips have lists of their own, which a region with such a tie is shown whole.
+That costs every brief one more byte for each region. In 957 tame trips, 279 of them with lifts, no factor differed by more than 5 × 10⁻¹³ from the old way's.
+
+### What else kept the worst day from running
+
+`worst` is `70k+giant=22+regions=40+breakers=10+named=30000+lost-units=3000+ramps=1+reserves=5+losses=30+storm=30`. **A wrong guess:** that those trips were most of it.
+A profile of its first interval had 264 processor seconds, and they were an eighth. Each row below is from the profiles before and after, of a leader, a witness and 40 agents.
+
+| cost | change | before | after |
+| --- | --- | --- | --- |
+| A survey solved for each breaker's factor for each outage | They follow from what enters its knot: [tally.go](../../internal/power/contingency/tally.go) | 67 | 3.6 |
+| Wide trips' solves and columns | Lifts | 30 | under 1 |
+| Each breaker that opens took three solves of its region | One along its path, and one for what that leaves in its knot | 13 | 1 |
+| Each contingency cut up its whole region, and kept a byte for each bus | Floods from its ends, which stop early: [sever.go](../../internal/power/sparse/sever.go) | 6 | 0.5 |
+| The other couplings went through the shares of every boundary bus | Those are held at zero, so they are merged into one | 8 | 3 |
+
+The cost was the same to the cent. The 137 s that four intervals then spent in the market's solver are more than all that is left here, which was 105.
+
+## Searching again
+
+A final round searches every pair four times, and each earlier round once, at nearly the same flows.
+
+| change | gain, in processor seconds of four intervals |
+| --- | --- |
+| Inflows are lists by port, and one product gives 32 events' angles | `lists`: looks from afar, 4.4 to 3.6. They wait for memory, so the sums were not the cost. |
+| A sweep reads its lines' rooms in its own order, and merges a breaker's ends only along its path | `worst`: about 0.5 a search, to 0.4 |
+| An agent sweeps its lines for the events that it is shown | `worst`: the slowest seal of a cold start, 5.3 s to 3.9 |
+| The trails' lengths bound a strong trip's factors on all ties | `lists`: 3.3 to 1.0 in the replicas |
+| Named contingencies have sightings; published flows are screened only for what is over | `lists`: looks from afar, 3.6 to 0.8 |
+
+**Not built:** fewer bytes in a docket. Of a brief's 32 kB in `lists`, the docket has 24: entries 8.5, shared contingencies 4.7, the starts' paths 4.8, the fleet 3.2 and what is committed 3.2.
+Nothing that we saw would spare more than 5 of those, and the whole final message has 58.
 
 ## Answers that were judged
 
@@ -139,6 +175,7 @@ One drill of 70k with the whole list was played, on a machine with a load of 130
 | `Starts` | Their paths, and one account of each number (`openStarts`). The bounds must rule out the rest (`checkShowsEnough`). |
 | `Shared` | Its path (`openShared`), and the reader's own part to the bit (`takeOwn`). |
 | `Known.Named`, `Part.Known` | They only choose what is sent. A restored part must still have its digest, and each that is held serves once. |
+| The lists of those that split a knot | Their region makes them afresh, as its others. A neighbour asks for all of them (`knotFears`). |
 | `Remnants` | Every region checks each one's balance, since most are no longer shown its contingency (`checkRemnant`). |
 
 `TestNoBoundHidesANamedPairWhateverAReplicaHasKept` switches a lattice at random, with islands, breakers, capacitors and units that take power. A replica that keeps
@@ -150,23 +187,12 @@ contingency whose branches are another region's, as they can a single outage. No
 
 ## What is left
 
-What readers hold, the search of a region's own lines and tame trips have had less testing than the rest. They have passed the long tests of named contingencies in
-`contingency`, `coordinator` and `sim`, and one run of `scale` under the race detector. `scripts/mutants`, the drills and the whole gate have not been run on them.
-
-Each step has its own files, so they can be done side by side.
-
-| | step | files | why |
-| --- | --- | --- | --- |
-| 1 | Bound the trips that are not tame | `wide_trip.go`, `event.go`, `docket_make.go` | Each is shown to every region, which solves the whole skeleton for it. So the worst day cannot run yet. See below. |
-| 2 | Couple a breaker's members by their paths | `part.go`, `short.go`, `sparse/paths.go` | Each stiff member still takes a solve to 32 digits of its whole region, whenever that switches. One pass of refinement on the knot alone would do. |
-| 3 | Spare a look that has found nothing before | `exposure.go`, `sighting.go` | `fromAfar` is a tenth of a calm interval. The growth of a region's inflows bounds what a line's last look can have missed. |
-| 4 | Send only a switching's product | `known.go`, `known_parts.go` | A region that switches has all its lines sent again, though they change by rank one. In 40 regions that is nearly always. |
-| 5 | Sharpen by trails | `named.go` | A trip with gains over 1,000 takes fine solves of the skeleton in every reader: 2.2 s of 31 after a switching. |
-| 6 | Raise the caps on buses, and time every cap | `grid/size.go`, `protocol/limits` | Only the caps on contingencies are raised, and 33,000 is the most that was run. A replica's levels grow with its branches times the regions that have units, which is gigabytes at 4,000 regions. A docket that shows nearly all of a long list can pass a small pool's ceiling on frames. |
-| 7 | Prepare in idle time; cut the package; have another attack the messages | | Not begun. |
-
-**For step 1.** Such a trip sends about 10¹⁵ MW between boundary buses that breakers join, so no reach bounds it. Give all the buses of that knot one of their angles. The change is
-then what ordinary injections at the knot and its neighbours would cause, and it is the true one for every branch that does not end in the knot. So it has a strength,
-if a region's ports include the far ends of the ties that end in it. Only the regions with a tie at the knot need be shown it whatever its grade.
-
-Each party's own memory is not measured yet in a pool that saves its intervals. In the drill that was refused, a replica had 3.9 GB.
+| step | files | why |
+| --- | --- | --- |
+| Bound a trip that opens a tie which is a breaker, or that splits a knot and loses a unit | `lift.go`, `docket.go` | Those are still wide. The first needs ports in two regions, and the second two more kinds of list. |
+| Keep a region's columns for its lost units | `pickup.go` | They are solved again after a switching anywhere: 1.5 s in each party that has a region of 16,000 buses. Only their boundary's share changes. |
+| Send only a switching's product | `known.go`, `known_parts.go` | A region that switches has all its lines sent again. After a storm in `worst`, one agent is sent 2.9 MB. |
+| Sharpen by trails | `named.go` | A trip with gains over 1,000 takes fine solves of the skeleton in every reader. |
+| A higher cap on nodes that only breakers part | `grid/size.go`, `pool` | An enrolment lists buses and lines by number, so nobody else can tell which are breakers. They count as buses. |
+| Time limits that fit a period above 100,000 buses | `protocol/limits` | They add up to 6 minutes at 140,000 buses, and 10 at 200,000. |
+| Cut the package; have another attack the messages | | Not begun. |
