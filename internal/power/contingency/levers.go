@@ -64,6 +64,22 @@ type unitSieve struct {
 	topsMW []float32
 	ofCaps []float32 // in a replica: each top over its region's cap
 	mostMW float64
+	// A replica's has the greatest of those for each block of hubs.
+	blockTopsMW, blockOfCaps []float32
+}
+
+// hubsPerBlock is how many of a branch's levels one range covers. A search waits for memory, and the ranges spare it reading most of them.
+const hubsPerBlock = 16
+
+// A levelRange has the least and the greatest of some levels.
+type levelRange struct{ low, high float32 }
+
+func rangesOf(levels []float32) []levelRange {
+	ranges := make([]levelRange, 0, (len(levels)+hubsPerBlock-1)/hubsPerBlock)
+	for block := range slices.Chunk(levels, hubsPerBlock) {
+		ranges = append(ranges, levelRange{slices.Min(block), slices.Max(block)})
+	}
+	return ranges
 }
 
 // unitSieve takes the strength of each region's strongest contingency. It returns nil if all are 0.
@@ -78,6 +94,10 @@ func (p *Patch) unitSieve(topsMW []float32) *unitSieve {
 		if p.reach == nil && topsMW[j] > 0 {
 			s.ofCaps[at] = topsMW[j] / p.screener.capsMW[j]
 		}
+	}
+	for first := 0; p.reach == nil && first < len(p.hubs); first += hubsPerBlock {
+		end := min(first+hubsPerBlock, len(p.hubs))
+		s.blockTopsMW, s.blockOfCaps = append(s.blockTopsMW, slices.Max(s.topsMW[first:end])), append(s.blockOfCaps, slices.Max(s.ofCaps[first:end]))
 	}
 	return s
 }
@@ -107,18 +127,29 @@ func (s *unitSieve) levers(i int, share, roomMW float64) iter.Seq[lever] {
 				return
 			}
 		}
-		quietMW, ofCaps := float32(w.quietMW), s.ofCaps[:len(levels)]
-		for at, top := range tops[:len(levels)] {
-			if abs32(levels[at]-u)*top+quietMW*ofCaps[at] <= passMW || top == 0 {
+		quietMW := float32(w.quietMW)
+		for block, ofCap := range s.blockOfCaps {
+			if s.blockPasses(i, block, u, quietMW*ofCap, passMW) {
 				continue
 			}
-			j := s.hubs[at]
-			far := lever{j, w.quietMW / float64(s.screener.capsMW[j]), float64(levels[at]), share}
-			if w.find(j) == nil && !yield(far) {
-				return
+			for at := block * hubsPerBlock; at < min((block+1)*hubsPerBlock, len(levels)); at++ {
+				if abs32(levels[at]-u)*tops[at]+quietMW*s.ofCaps[at] <= passMW || tops[at] == 0 {
+					continue
+				}
+				j := s.hubs[at]
+				far := lever{j, w.quietMW / float64(s.screener.capsMW[j]), float64(levels[at]), share}
+				if w.find(j) == nil && !yield(far) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// blockPasses reports whether no unit at a block of hubs can move a replica's branch by some MW, given its share and what the reach may add.
+func (s *unitSieve) blockPasses(i, block int, share, byReachMW, passMW float32) bool {
+	r := s.ranges[i][block]
+	return max(r.high-share, share-r.low)*s.blockTopsMW[block]+byReachMW <= passMW
 }
 
 func abs32(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
@@ -182,7 +213,10 @@ func (c *Screener) findLevels(hubs []int) {
 	byBus := s.anglesFromHubs(hubs)
 	spread(len(lacking), func(n int) {
 		if p := lacking[n]; p.reach == nil {
-			p.hubs, p.levels = hubs, p.levelsFrom(hubs, byBus)
+			p.hubs, p.levels, p.ranges = hubs, p.levelsFrom(hubs, byBus), make([][]levelRange, len(p.branches))
+			for i, levels := range p.levels {
+				p.ranges[i] = rangesOf(levels)
+			}
 		}
 	})
 }
