@@ -20,6 +20,7 @@ func (r *Register) missing(index int, now, percent time.Duration) bool {
 		return false
 	}
 	gone := now-max(a.heardAt, r.deafAt) >= r.timing.Absence()*percent/100 || a.clockIsWrong
-	late := a.silence >= r.allowedDelayOf(index)*percent/100
+	// A large region says nothing while it works and sends. One that was silent already when the others answered is doing neither.
+	late := a.quietWhenAsked || a.silence >= r.allowedDelayOf(index)*percent/100
 	return a.stillAway() || gone && late
 }

@@ -90,26 +90,68 @@ func TestAStepThatOutlastsItsTurnMakesNoSlackInTheNext(t *testing.T) {
 	}
 }
 
-func TestARegionIsMissingOnlyWhileItIsSilentOwesAReportAndThePoolDoesNotHurry(t *testing.T) {
-	b := opened(4)
-	pass := func(d time.Duration) {
-		for end := b.now + d; b.now < end; b.wait(limits.Tick) {
-			for index := range slow {
-				b.Heard(index, b.now)
-			}
+// pass lets time go by, in which all but one are heard.
+func (b *bench) pass(d time.Duration) {
+	for end := b.now + d; b.now < end; b.wait(limits.Tick) {
+		for index := range slow {
+			b.Heard(index, b.now)
 		}
 	}
-	if pass(3 * time.Second); b.MayBeMissing(slow, b.now) {
-		t.Error("it owes nothing")
+}
+
+func TestARegionThatWasSilentBeforeItOwedAReportIsMissingAfterHalfThePatience(t *testing.T) {
+	b := opened(4)
+	b.agents[slow].largeBytes = 1 << 20
+	b.pass(1900 * time.Millisecond)
+	var answers AnswerSet
+	for index := range slow {
+		b.Answer(&answers, index, b.now)
 	}
 	b.Owe(slow, 1, b.now)
-	if pass(500 * time.Millisecond); b.MayBeMissing(slow, b.now) {
-		t.Error("its answer is within the allowed delay")
+	awaited := func() bool { return b.InTransit(&answers, func(index int) bool { return index == slow }, b.now) }
+	if b.MayBeMissing(slow, b.now) || !awaited() {
+		t.Error("it may only have restarted")
 	}
-	if pass(400 * time.Millisecond); !b.MayBeMissing(slow, b.now) || b.Missing(slow, b.now) {
+	if b.pass(200 * time.Millisecond); !b.MayBeMissing(slow, b.now) || b.Missing(slow, b.now) {
 		t.Error("a witness must agree before the leader asks")
 	}
-	if pass(200 * time.Millisecond); !b.Missing(slow, b.now) {
+	if b.pass(400 * time.Millisecond); !b.Missing(slow, b.now) || awaited() {
+		t.Error("the rounds still wait for its report")
+	}
+	if b.pass(2400 * time.Millisecond); b.out("") {
+		t.Error("it has not had the whole patience")
+	}
+}
+
+func TestAReportThatIsPassedOnLateDoesNotRenewThePatience(t *testing.T) {
+	for _, heardSince := range []bool{true, false} {
+		b := opened(4)
+		if b.pass(100 * time.Millisecond); heardSince {
+			b.Heard(slow, b.now)
+		}
+		b.pass(2 * time.Second)
+		b.PassedOn(slow, 1, 50*time.Millisecond, b.now)
+		if b.pass(3100 * time.Millisecond); b.out("silent") != heardSince {
+			t.Errorf("it has been heard since the round began: %t, and is left out: %t", heardSince, !heardSince)
+		}
+	}
+}
+
+func TestARegionIsMissingOnlyWhileItIsSilentOwesAReportAndThePoolDoesNotHurry(t *testing.T) {
+	b := opened(4)
+	b.timing.AllowedDelay = 3500 * time.Millisecond // as a very large region's is
+	if b.pass(3 * time.Second); b.MayBeMissing(slow, b.now) {
+		t.Error("it owes nothing")
+	}
+	b.Heard(slow, b.now)
+	b.Owe(slow, 1, b.now)
+	if b.pass(2700 * time.Millisecond); b.MayBeMissing(slow, b.now) {
+		t.Error("its answer is within the allowed delay")
+	}
+	if b.pass(400 * time.Millisecond); !b.MayBeMissing(slow, b.now) || b.Missing(slow, b.now) {
+		t.Error("a witness must agree before the leader asks")
+	}
+	if b.pass(500 * time.Millisecond); !b.Missing(slow, b.now) {
 		t.Error("it is silent and late")
 	}
 	if b.hurried = true; b.MayBeMissing(slow, b.now) {
