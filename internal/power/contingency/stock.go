@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (s *Stock) Lengths() (lengths []Length) {
 }
 
 // Beyond returns a replica's brief as it is sent to an auditor who knows some lines and parts, and has a stock of some lengths.
-// It also says how many entries are left out at the start of each excerpt.
+// It also says how many entries are left out at the start of each excerpt. Each path ends where it meets one that the auditor has.
 func (b Brief) Beyond(known []Known, stocked []Length) (short *Brief, leftOut []int) {
 	b.abridged = nil
 	b.Abridge(known)
@@ -53,13 +54,20 @@ func (b Brief) Beyond(known []Known, stocked []Length) (short *Brief, leftOut []
 		short.Docket.Busy, short.Docket.Tops = nil, nil
 	}
 	leftOut = make([]int, len(short.Excerpts))
+	before := -1
 	for i := range short.Excerpts {
 		e := &short.Excerpts[i]
 		at, has := slices.BinarySearchFunc(stocked, e.Index, func(l Length, index int) int { return l.Index - index })
-		if has && stocked[at].Entries > 0 {
+		if has {
 			leftOut[i] = min(stocked[at].Entries, len(e.Outages))
-			e.Outages, e.Path = e.Outages[leftOut[i]:], nil
+			e.Outages = e.Outages[leftOut[i]:]
 		}
+		for _, near := range append(slices.Clone(stocked[max(at-1, 0):min(at+1, len(stocked))]), Length{Index: before}) {
+			if near.Index >= 0 {
+				e.Path = e.Path[:min(len(e.Path), merkle.Apart(e.Index, near.Index, len(b.Tops)))]
+			}
+		}
+		before = e.Index
 	}
 	return short, leftOut
 }
@@ -100,19 +108,32 @@ func (s *Stock) complete(e *Excerpt, entries int) bool {
 		return false
 	}
 	e.Outages = slices.Concat(held.Outages[:entries], e.Outages)
-	if entries > 0 {
-		e.Path = held.Path
-	}
+	e.Path = s.wholePath(e.Index, e.Path)
 	for k := range e.Outages {
 		e.Outages[k].begun = e.Outages[k].begin() // so that opening the brief need not hash the lines again
 	}
 	if !s.own.opens(e.Index, (*Screener)(nil).hashOf(*e), e.Path) {
 		return false
 	}
-	if len(e.Outages) > len(held.Outages) {
+	if len(e.Outages) >= len(held.Outages) {
 		s.starts[e.Index] = *e
 	}
 	return true
+}
+
+// wholePath ends the path of the list at an index with that of the nearest list in stock.
+func (s *Stock) wholePath(index int, start []merkle.Hash) []merkle.Hash {
+	near, lists := -1, len(s.own.Tops)
+	for other := range s.starts {
+		if near < 0 || other^index < near^index {
+			near = other
+		}
+	}
+	if near < 0 {
+		return start
+	}
+	own := start[:min(len(start), merkle.Apart(index, near, lists))]
+	return slices.Concat(own, s.starts[near].Path[merkle.Apart(near, index, lists):])
 }
 
 // Remember returns as much of an opened brief as its reader can name, for the same region's brief in a later dispatch.

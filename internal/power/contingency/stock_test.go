@@ -35,17 +35,17 @@ func TestAnAuditorIsSentEachOutageOfADispatchOnce(t *testing.T) {
 	brief := briefsOfOneDispatch(7)
 	stock := NewStock(brief(5))
 	for i, c := range []struct {
-		whole *Brief
-		sent  int
-	}{{brief(3, 4), 4}, {brief(8, 4, 0, 2), 5}, {brief(8, 1, 0, 2), 0}, {brief(0, 0, 1, 0, 1, 1, 1), 4}} {
+		whole        *Brief
+		sent, hashes int
+	}{{brief(3, 4), 4, 1}, {brief(8, 4, 0, 2), 5, 2}, {brief(8, 1, 0, 2), 0, 0}, {brief(0, 0, 1, 0, 1, 1, 1), 4, 6}} {
 		short, leftOut := c.whole.Beyond(nil, stock.Lengths())
-		sent := 0
+		sent, hashes := 0, 0
 		for _, e := range short.Excerpts {
-			sent += len(e.Outages)
+			sent, hashes = sent+len(e.Outages), hashes+len(e.Path)
 		}
 		got, err := stock.Complete(short, leftOut)
-		if err != nil || sent != c.sent || short.Tops != nil || !bytes.Equal(wire.Encode(got), wire.Encode(c.whole)) {
-			t.Errorf("brief %d has %d outages as it is sent, and is completed as another: %v", i, sent, err)
+		if err != nil || sent != c.sent || hashes != c.hashes || short.Tops != nil || !bytes.Equal(wire.Encode(got), wire.Encode(c.whole)) {
+			t.Errorf("brief %d is sent with %d outages and %d hashes, or is completed as another: %v", i, sent, hashes, err)
 		}
 	}
 }
