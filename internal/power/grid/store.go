@@ -55,9 +55,20 @@ type Store struct {
 
 // Stored is what a dispatch needs of a store that has an energy, once that has been turned into its generator's offer.
 type Stored struct {
-	MWh float64
-	Own Gen // as its operator offered it, with no adder
+	MWh   float64
+	Own   Gen // as its operator offered it, with no adder
+	Worth []WorthPoint
 }
+
+// PricedAs reports whether a store has the same offer and worth as at another time, whatever its energy and limits.
+func (s *Stored) PricedAs(was *Stored) bool {
+	return s.Own.C2 == was.Own.C2 && s.Own.C1 == was.Own.C1 && slices.Equal(s.Own.Curve, was.Own.Curve) && slices.Equal(s.Worth, was.Worth)
+}
+
+func (s Stored) number() int { return s.Own.ID }
+
+// StoredIn returns what storage.Offer has left of a generator, or nil.
+func (r *Region) StoredIn(gen int) *Stored { return find(r.Stored, gen) }
 
 func (s Store) number() int { return s.Gen }
 

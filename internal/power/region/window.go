@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 )
@@ -70,9 +71,33 @@ func (shown shownOffers) note(bidders []interior.Unit, b *book) {
 	}
 }
 
+// shownStores are those of which the replicas have seen a piece, by generator. A store's curve moves with its energy, and so
+// is never the same twice. It counts as shown for as long as its own offer and its worth stay.
+type shownStores map[int]grid.Stored
+
+func (shown shownStores) note(data *grid.Region, bidders []interior.Unit, b *book) {
+	for _, i := range b.offered {
+		if s := data.StoredIn(bidders[i].ID); s != nil && bidders[i].Kind == interior.Generator {
+			shown[s.Own.ID] = *s
+		}
+	}
+}
+
+func (shown shownStores) has(data *grid.Region, gen int) bool {
+	was, known := shown[gen]
+	if !known {
+		return false
+	}
+	is := data.StoredIn(gen)
+	return is != nil && is.PricedAs(&was)
+}
+
 // withShown returns a book that also has the offers which are as they were when last shown.
 func (r *Region) withShown(b *book, prices []float64) *book {
 	secret := func(i int) bool {
+		if u := &r.Bidders[i]; u.Kind == interior.Generator && r.shownStores.has(r.Data, u.ID) {
+			return false
+		}
 		cost, shown := r.shown[r.Bidders[i].UnitKey]
 		return r.Bidders[i].Movable() && (!shown || cost != costOf(&r.Bidders[i]))
 	}

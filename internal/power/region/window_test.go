@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/storage"
 )
 
 // ladder is one bus with 100 MW of load, and units at $10, $20 and so on up to $200, each dearer by a markup.
@@ -83,5 +84,22 @@ func TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow(t *testing.T) {
 	}
 	if offers := play(t, resumed(relative), ladder(markup), markup+105, markup+105, markup+105); !slices.Equal(offers, []int{0, 10, 10, 10}) {
 		t.Error("content after one round, it bid", offers)
+	}
+}
+
+func TestAStoreIsBidAgainAsItsEnergyMovesButNotOnceItsWorthChanges(t *testing.T) {
+	holding := func(mwh, fullPrice float64) *grid.Region {
+		data := ladder(1000)
+		data.Gens[0].C1, data.Stores = 0, []grid.Store{{
+			StoreSetting: grid.StoreSetting{Gen: 1, MinMWh: new(0.0), MaxMWh: new(100.0), Charge: new(1.0), Discharge: new(1.0)},
+			Worth:        []grid.WorthPoint{{Price: 90}, {MWh: 100, Price: fullPrice}}, ReadingMWh: &mwh,
+		}}
+		data, _ = storage.Offer(data, storage.Rules{Market: grid.Market{RampMinutes: 5}}, 1, nil)
+		return data
+	}
+	r := resumed(relative)
+	offers := slices.Concat(play(t, r, holding(50, 40), 70, 5), play(t, r, holding(49, 40)), play(t, r, holding(49, 41)))
+	if want := []int{0, 1, 1, 1, 0}; !slices.Equal(offers, want) {
+		t.Errorf("it bid %v offers, want %v", offers, want)
 	}
 }

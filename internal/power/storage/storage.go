@@ -63,7 +63,7 @@ func Offer(data *grid.Region, rules Rules, interval uint64, last map[int]Signed)
 			g.MinMW, g.MaxMW, fault = 0, 0, cmp.Or(fault, err)
 			continue
 		}
-		next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own})
+		next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own, Worth: s.worth})
 	}
 	if fault != nil {
 		return &next, fmt.Errorf("a store is bid at 0 MW: %w", fault)

@@ -37,6 +37,7 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Pickup]():      {"Island": {islands}},
 	reflect.TypeFor[model.Energy]():            {"Gen": {anID}},
 	reflect.TypeFor[grid.Store]():              {"Worth": {atMost(0)}}, // no message has one
+	reflect.TypeFor[grid.Stored]():             {"Worth": {atMost(0)}},
 	reflect.TypeFor[grid.StoreSetting]():       {"Gen": {anID}},
 	reflect.TypeFor[model.OwnPrice]():          {"Gen": {anID}},
 	reflect.TypeFor[contingency.Docket]():      {"Shared Remnants": {named}, "Busy": {agents, busBits}, "Tops Starts": {namedLists}},
