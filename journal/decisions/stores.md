@@ -1,0 +1,35 @@
+# A battery has a state of charge
+
+**The problem.** On an evening of RTS-GMLC, run as a new user would, a battery of 150 MWh was dispatched for 300. It was a generator with `pmin < 0 < pmax`, and nothing counted its energy.
+
+[The manual](../../docs/stores.md) has the rules, and [look-ahead](look-ahead.md) says why they concern one interval. This entry is about how they are built.
+
+## What was chosen
+
+| question | chosen | what lost |
+| --- | --- | --- |
+| Who knows of stores? | One function, `storage.Offer`, which the agent, `solve`, a rerun and an export's check all call. It leaves an ordinary generator. | A row of energy in the market: every solver and check would change, for no other answer in a single interval. |
+| Where is the energy kept? | In the dispatch. An absent region's part repeats its `mwh`, `mw` and `covered`, so the dispatch in force is all that an agent with an empty disk needs, after any absence. | On the agent's disk or in its vault: a second truth, which a standby or an old disk could contradict. |
+| How is `adder_cost` found? | The cost of the summed and clipped curve, less that of the store's own offer. | Integrating the adder: a second piece of arithmetic, which has to repeat the clipping. |
+| Is `e` rounded before use? | Yes, to the six decimals that are published. A held region's offer can then be made again from its part alone. | |
+| What if a store's inputs are at odds? | A change that brings that about is turned away. If an amendment does, the store is bid at 0 MW. | Sitting out: the whole region would be held, with the battery at its last MW. |
+| The encodings | Each new field comes after a mark that no count can be, and only if it is there. A pool with no store signs the same bytes, and older vaults read as they are. | |
+| After a lost vault | A region awaits `stores` and `worth` only if it has shown a store. | Awaiting them everywhere would stop feeds that have never heard of them. |
+
+**A wrong guess.** We first checked `min_mwh ≤ max_mwh` in each entry. But the entry that is bid joins figures from several intervals, so two good requests could cross, pass the check of stores, and make the region sit out. A test found that.
+Now an entry is held only to ranges, and all that concerns two figures is in `Store.Check`.
+
+## What a liar could do
+
+- **A leader** cannot change either figure. Both are in the digest of a region's quantities, which that region endorses, and which the auditors compare with the last dispatch's while it is absent.
+  It can have an interval refused, which loses a reading and leaves a store at its last MW, as it leaves every unit.
+- **An agent** can publish any `mwh` up to 10⁸ for its own generators, and any `adder_cost`. That is no more than it could do by a false reading or offer. No price or payment follows from them.
+  An export shows up an `mwh` that is not the reading, and an `adder_cost` that is not the worth's. A rerun shows up an energy that was carried wrongly.
+- **A former owner's** last `mwh` is where a store starts with its next, until that one gives a reading.
+- **An agent that goes silent** leaves the pool counting on a battery that may be empty. Nobody else knows its bounds, so the console only marks it.
+
+## Speed
+
+`activsg70k-400`, with 3,000 stores that have 5% of its load, from [add_stores.py](stores/add_stores.py). A quarter of them hold half an hour, and the grid is short, so many run empty within the run.
+The aim was a warm interval at most a fifth slower.
+
