@@ -115,16 +115,25 @@ func TestWitnessChecksInFullADraftOfItsOwnThatHasFailedItsAudit(t *testing.T) {
 	}
 }
 
-// Two copies of a long brief would share the agent's thin line, and both be late.
-func TestLeaderCannotHaveAWitnessSendALargeCopy(t *testing.T) {
-	b := readyIn(t, pooltest.NewSecure()).close()
-	final := b.run.Final()
-	b.witness.own.briefs[1].Grades = make([]byte, 50_000)
-	b.witness.own.copyBytes = nil // they were measured before that
-	b.forget()
-	b.send(leader1, short(final))
-	if to := b.copiesSent(); !slices.Equal(to, []pool.Party{pool.Agent(3)}) {
-		t.Errorf("it sent copies to %v", to)
+// Several copies of a long brief would share the agent's thin line, and all be late. This witness is first in line for agent 2.
+func TestLeaderCannotHaveAWitnessSendALargeCopyOutOfTurnOrAHugeOneAtAll(t *testing.T) {
+	for _, c := range []struct {
+		index, bytes int
+		want         []pool.Party
+	}{
+		{1, 50_000, []pool.Party{pool.Agent(2), pool.Agent(3)}},
+		{2, 50_000, []pool.Party{pool.Agent(2)}},
+		{1, 150_000, []pool.Party{pool.Agent(3)}},
+	} {
+		b := readyIn(t, pooltest.NewSecure()).close()
+		final := b.run.Final()
+		b.witness.own.briefs[c.index].Grades = make([]byte, c.bytes)
+		b.witness.own.copyBytes = nil // they were measured before that
+		b.forget()
+		b.send(leader1, short(final))
+		if to := b.copiesSent(); !slices.Equal(to, c.want) {
+			t.Errorf("with %d bytes for agent %d, it sent copies to %v", c.bytes, c.index+1, to)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/crypto/bls"
@@ -17,17 +18,24 @@ import (
 // A handout says which copies of its dispatch a leader has left to the witnesses.
 type handout struct {
 	round  *rounds.Round
-	left   map[*peer]bls.Bitmap // by index
-	backAt time.Duration        // when the first answers had come back, or 0
+	left   map[*peer]*errand
+	backAt time.Duration // when the first answers had come back, or 0
+}
+
+// An errand is the copies that one witness is to send.
+type errand struct {
+	agents  bls.Bitmap    // by index
+	reached int           // how many of those had shown theirs, when the leader last looked
+	movedAt time.Duration // when that count last rose
 }
 
 // handOutCopies sends the witnesses the header of a new dispatch, and the leader's own share of the agents their copies.
 func (l *leader) handOutCopies(rd *rounds.Round) {
 	agents := len(l.it.roster.Agents)
-	l.handout = handout{round: rd, left: map[*peer]bls.Bitmap{}}
+	l.handout, rd.Entrusted = handout{round: rd, left: map[*peer]*errand{}}, map[int]bool{}
 	var helpers []*peer
 	for _, p := range l.peers.all {
-		l.handout.left[p] = bls.NewBitmap(agents)
+		l.handout.left[p] = &errand{agents: bls.NewBitmap(agents)}
 		if l.keepsUp(p) {
 			helpers = append(helpers, p)
 		}
@@ -36,7 +44,7 @@ func (l *leader) handOutCopies(rd *rounds.Round) {
 	head := &rd.Draft().Head
 	for _, p := range l.peers.all {
 		if !l.evidenceStore.Bars(p.party) {
-			l.out.Post(p.party, &message.ShortRound{Header: rd.Header, Closes: head.Rounds, OpenedMs: head.OpenedMs, Agents: l.handout.left[p]})
+			l.out.Post(p.party, &message.ShortRound{Header: rd.Header, Closes: head.Rounds, OpenedMs: head.OpenedMs, Agents: l.handout.left[p].agents})
 		}
 	}
 	for _, index := range own {
@@ -44,22 +52,23 @@ func (l *leader) handOutCopies(rd *rounds.Round) {
 	}
 }
 
-// shareOut leaves each small copy to whoever has the fewest bytes to send so far, and returns the leader's own.
+// shareOut leaves each copy to whoever has the fewest bytes to send so far, of those who may send it. It returns the leader's own.
+// The large ones come first, and the largest of those first, so that the small ones can even out the shares.
 func (l *leader) shareOut(rd *rounds.Round, helpers []*peer) (own []int) {
 	roster := l.it.roster
-	ownBytes, helperBytes := 0, make([]int, len(helpers))
-	var small []int
-	for index := range roster.Agents {
+	order, largeBytes := make([]int, len(roster.Agents)), make([]int, len(roster.Agents))
+	for index := range order {
+		order[index] = index
 		if isLargeCopy(roster, rd, index) {
-			own, ownBytes = append(own, index), ownBytes+rd.BriefedBytes(roster, index)
-		} else {
-			small = append(small, index)
+			largeBytes[index] = rd.BriefedBytes(roster, index)
 		}
 	}
-	for _, index := range small {
+	slices.SortStableFunc(order, func(a, b int) int { return largeBytes[b] - largeBytes[a] })
+	ownBytes, helperBytes := 0, make([]int, len(helpers))
+	for _, index := range order {
 		least, chosen := &ownBytes, (*peer)(nil)
 		for i, p := range helpers {
-			if helperBytes[i] < *least && p.status.Reached.Has(index) {
+			if helperBytes[i] < *least && p.status.Reached.Has(index) && mayBeLeft(roster, rd, index, p.party) {
 				least, chosen = &helperBytes[i], p
 			}
 		}
@@ -67,16 +76,38 @@ func (l *leader) shareOut(rd *rounds.Round, helpers []*peer) (own []int) {
 		if chosen == nil {
 			own = append(own, index)
 		} else {
-			l.handout.left[chosen].Set(index)
+			l.handout.left[chosen].agents.Set(index)
+			rd.Entrusted[index] = true
 		}
 	}
 	return own
 }
 
-// isLargeCopy reports whether an agent's copy is the leader's to send. A second one would hold it up on a thin line,
-// so the others are sent only in their turn: see attendance.Register.MaySendBrief.
+// isLargeCopy reports whether more copies would hold an agent's up on a thin line.
 func isLargeCopy(roster *pool.Roster, rd *rounds.Round, index int) bool {
 	return limits.TransferTime(rd.BriefedBytes(roster, index)) > limits.LongGrace
+}
+
+// placeInLine is 0 for a leader, and otherwise says in which turn a witness sends an agent its large copy, if that has not
+// come: see attendance.Register.MaySendBrief. The witnesses take the first place by turns, from agent to agent.
+func placeInLine(roster *pool.Roster, index, leader int, replica pool.Party) int {
+	replicas := len(roster.Replicas)
+	turnsAway := (replica.ID - leader + replicas) % replicas
+	if turnsAway == 0 {
+		return 0
+	}
+	return 1 + (turnsAway-1+index)%(replicas-1)
+}
+
+// mayBeLeft reports whether a leader may leave an agent's copy to a witness. A large one may be left only to the first in
+// line, so that at most two cross the agent's line at once, whatever the leader does. The leader cannot tell a witness that
+// withholds from a thin line, and will send the second. So that must fit within the delay that costs the agent nothing.
+func mayBeLeft(roster *pool.Roster, rd *rounds.Round, index int, witness pool.Party) bool {
+	if !isLargeCopy(roster, rd, index) {
+		return true
+	}
+	affordable := limits.TransferTime(rd.BriefedBytes(roster, index)) <= limits.TimingOf(roster).AllowedDelay
+	return affordable && placeInLine(roster, index, rd.Header.Leader, witness) == 1
 }
 
 // keepsUp reports whether a peer is likely to have made the dispatch too.
@@ -97,22 +128,47 @@ func (l *leader) coverForWitnesses() {
 		return
 	}
 	rd := h.round
-	if h.backAt == 0 && 2*len(roster.Replicas)*(rd.Shown.Count()+len(rd.Auditing)) >= len(roster.Agents) {
+	someBack := 2*len(roster.Replicas)*(rd.Shown.Count()+len(rd.Auditing)) >= len(roster.Agents)
+	if h.backAt == 0 && (someBack || l.clock.Since(rd.Seen) >= l.it.timing.AllowedDelay) { // its own share may be a few large copies
 		h.backAt = l.clock.Running
 	}
-	late := h.backAt != 0 && l.clock.Since(h.backAt) >= max(limits.InFlight+l.it.register.Slack(), h.backAt-rd.Seen)
 	for _, p := range l.peers.all {
-		left, pending := h.left[p]
-		if !pending || !late && l.peers.hears(p) {
+		e, pending := h.left[p]
+		if !pending {
 			continue
 		}
-		delete(h.left, p)
+		failed := !l.peers.hears(p) || l.stalled(e)
 		for index := range roster.Agents {
-			if left.Has(index) && !rd.HasReached(index) {
+			if e.agents.Has(index) && rd.Entrusted[index] && !rd.HasReached(index) && (failed || l.it.register.NeedsHelp(index)) {
+				delete(rd.Entrusted, index)
 				l.library.post(rd, index, l.out)
 			}
 		}
+		if failed {
+			delete(h.left, p)
+		}
 	}
+}
+
+// stalled reports whether a witness has had as long again as the first answers took. One whose copies are still
+// arriving gets longer, but only so much longer, or it could send them one by one.
+func (l *leader) stalled(e *errand) bool {
+	const mostWaits = 3
+	h, reached := &l.handout, 0
+	if h.backAt == 0 {
+		return false
+	}
+	for index := range l.it.roster.Agents {
+		if e.agents.Has(index) && h.round.HasReached(index) {
+			reached++
+		}
+	}
+	if reached > e.reached {
+		e.reached, e.movedAt = reached, l.clock.Running
+	}
+	inFlight := limits.InFlight + l.it.register.Slack()
+	wait, waited := max(inFlight, h.backAt-h.round.Seen), l.clock.Since(h.backAt)
+	return waited >= mostWaits*wait || waited >= wait && l.clock.Since(e.movedAt) >= inFlight
 }
 
 // sendCopies sends a dispatch to the agents that its leader has left to this witness, once.
@@ -122,7 +178,7 @@ func (w *witness) sendCopies(rd *rounds.Round) {
 	}
 	w.copied = rd
 	for index := range w.it.roster.Agents {
-		if rd.Short.Agents.Has(index) && !rd.HasReached(index) && !isLargeCopy(w.it.roster, rd, index) {
+		if rd.Short.Agents.Has(index) && !rd.HasReached(index) && mayBeLeft(w.it.roster, rd, index, w.self.party) {
 			w.library.post(rd, index, w.out)
 		}
 	}
