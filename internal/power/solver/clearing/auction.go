@@ -61,6 +61,7 @@ type auction struct {
 	softened   bool      // it has turned to easier markets
 	trueSlopes []float64 // by bid, once it has
 	centreMW   []float64 // by bid: what the present one lies about
+	restarted  bool      // it has taken over from a barrier
 	predicting bool      // the step at hand is that of predict, which no single offer may end
 	coasting   bool      // the step at hand takes a freeDirection
 	coasted    bool      // the last did, and went far

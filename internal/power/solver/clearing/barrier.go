@@ -29,7 +29,7 @@ type barrier struct {
 	lasting int      // how many come before the limits'
 	gap     float64  // the mean of their products, in $/h
 
-	finishing bool // see worthFinishing
+	finishing bool // it has been below finishingGap
 
 	// Centring the bids moves every flow, by the market's row. Steps undo all but a share of that, and it must not choose the limits.
 	strayMW    []float64
@@ -38,6 +38,7 @@ type barrier struct {
 	held   [][2]bool   // by the market's row and side
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
 	overOf []*overload // by group, or nil
+	inputs []int32     // by the row of a branch: its Input, in memory that stays in the cache
 	baseMW []float64   // by the market's row, with nothing taken
 
 	lossPerMW []float64     // by lossy island: what each MW of its losses adds to their row
@@ -91,15 +92,17 @@ type overload struct {
 }
 
 const (
-	firstGap                   = 1e4
-	lastGap                    = 0.03      // at which the auction takes over
-	finishedGap, finishedWidth = 1e-5, 0.1 // the same for a barrier that finishes, and the width of the auction's first stage then
-	widthPerGap                = 10.0      // of the auction's first stage
-	limitWeight                = 3.0       // where a bid of 25 MW has 1
-	stallingGap, stalledShare  = 1e-2, 0.9 // see ends
-	steepest                   = 1e6       // MW for each $/MWh
+	firstGap = 1e4
+	// Below finishingGap a step passes hardly any bound. By lastGap the prices are right to a hundredth of a cent, which spares the
+	// auction hundreds of steps. It starts from any point that has reached usefulGap.
+	usefulGap, finishingGap, lastGap = 3, 0.03, 1e-5
+
+	leastWidth, widthPerGap = 0.1, 10.0 // of the auction's first stage
+	limitWeight             = 3.0       // where a bid of 25 MW has 1
+	steepest                = 1e6       // MW for each $/MWh
 
 	fewestIterations, usualIterations, barrierIterations = 12, 30, 70
+	stalledIterations                                    = 5 // a barrier that is finishing ends if so many do not halve its gap
 )
 
 // barrierWork is about what a barrier would count. It has no end in a market whose figures are too large for one.
@@ -124,6 +127,9 @@ func newBarrier(a *auction) *barrier {
 	b := &barrier{auction: own, fronts: a.factors.frontsOf(m), parts: make([]part, len(m.In)), gap: firstGap,
 		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), capped: make([]float64, len(m.Rows)),
 		overOf: make([]*overload, len(m.Overloads))}
+	for j := range m.FirstSum() {
+		b.inputs = append(b.inputs, int32(m.Rows[j].Input))
+	}
 	idle := m.NewPoint()
 	copy(m.OfLinks(idle.TakenMW)[:len(m.HVDCBids())], m.OfLinks(a.point.TakenMW)) // a link would join distant fronts, so it stays where it is
 	m.Flow(idle)
@@ -151,6 +157,7 @@ func newBarrier(a *auction) *barrier {
 	for i := range b.parts {
 		b.parts[i].buses = m.Start[i+1] - m.Start[i]
 	}
+	dense.InParallel(len(b.parts), func(i int) { b.parts[i].listEntries(m) })
 	for k, t := range m.Ties {
 		b.parts[t.Ends[0].Input].ties = append(b.parts[t.Ends[0].Input].ties, k)
 	}
@@ -208,17 +215,20 @@ func (b *barrier) supplies(takenMW func(k int) float64) (supplyMW, localMW []flo
 			if placed > 0 {
 				b.placings[i].supply(sum, func(k int) float64 { return takenMW(p.first + k) })
 			}
-			for k := placed; k < len(p.offers); k++ {
-				if v, mw := p.offers[k].shiftFactors, takenMW(p.first+k); mw != 0 {
+			for k, mw := placed, 0.0; k < len(p.offers); k++ {
+				mw += takenMW(p.first + k)
+				if v := p.offers[k].shiftFactors; k+1 == len(p.offers) || !dense.SameList(v, p.offers[k+1].shiftFactors) {
 					dense.AddScaled(sum[n-len(v):], mw, v)
+					mw = 0
 				}
 			}
+			p.sumEntries(takenMW)
 			copy(m.Lines(localMW, i), sum[copy(m.Buses(supplyMW, i), sum):])
 		}
 	})
-	for k := 0; len(b.askedOf)+len(m.Lossy) > 0 && k < m.FirstBid[len(m.In)]; k++ {
-		for _, u := range b.offers[k].uses {
-			localMW[u.Row] += u.PerMW * takenMW(k)
+	for i := range b.parts {
+		for _, u := range b.parts[i].entries {
+			localMW[u.Row] += u.PerMW
 		}
 	}
 	for n := range m.Lossy {
@@ -234,8 +244,8 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 
 // measure chooses the limits of an iteration, and works out the misfits and the offers' slopes.
 func (b *barrier) measure() {
-	b.mendLosses()
 	flowsMW := b.takenFlowsMW()
+	b.mendLosses(flowsMW)
 	likelyMW := dense.Copy(flowsMW)
 	dense.AddScaled(likelyMW, -b.strayShare, b.strayMW)
 	b.chooseLimits(likelyMW)
@@ -283,22 +293,18 @@ func (b *barrier) leastFactorWork() (work int64) {
 }
 
 // run is Mehrotra's method. It reports whether the point is worth starting from.
-func (b *barrier) run(limit int64, endGap float64) bool {
+func (b *barrier) run(limit int64) bool {
 	m := b.problem
 	passWork := iterationWork(m, b.offers) + b.blockWork()
 	if fewestIterations*b.blockWork() > limit {
 		return false
 	}
-	before, top := b.gap, b.fronts[len(b.fronts)-1]
-	for iteration := 0; iteration < barrierIterations && b.mayWork(limit); iteration++ {
-		ended := !b.finishing && b.ends(endGap, before)
-		if ended && b.worthFinishing(top.work+passWork) {
-			b.finishing, ended = true, false
-		}
-		if ended || b.finishing && b.gap <= finishedGap {
+	top, gaps := b.fronts[len(b.fronts)-1], []float64(nil)
+	for len(gaps) < barrierIterations && b.gap > lastGap && b.mayWork(limit) {
+		if n := len(gaps) - stalledIterations; n >= 0 && gaps[n] < finishingGap && b.gap > gaps[n]/2 {
 			break
 		}
-		before = b.gap
+		gaps, b.finishing = append(gaps, b.gap), b.finishing || b.gap < finishingGap
 		b.measure()
 		if fewestIterations*b.leastFactorWork() > limit {
 			return false
@@ -311,38 +317,5 @@ func (b *barrier) run(limit int64, endGap float64) bool {
 			break
 		}
 	}
-	return b.gap < 100*endGap
-}
-
-// ends reports whether it is time for the auction. If thousands of bids are still undecided then, as when loads share
-// a shortage, the barrier goes on until they are about as few as the limits, or until rounding stalls it.
-func (b *barrier) ends(endGap, before float64) bool {
-	const decidedShare = 0.1 // of its size, from an end
-	if b.gap > endGap {
-		return false
-	}
-	undecided := 0
-	for k := range b.bids {
-		if own := &b.bids[k]; own.low.mw > decidedShare*own.high.mw && own.high.mw > decidedShare*own.low.mw {
-			undecided++
-		}
-	}
-	return b.gap <= stallingGap && b.gap > stalledShare*before || undecided <= 2*len(b.limits)
-}
-
-// worthFinishing reports whether so many limits bind that the auction's steps are dear beside an iteration of so much work.
-// The barrier then goes on with steps that pass no bound. Those are short, but make its prices right to a tenth of a cent,
-// which spares the auction some hundreds of steps. It spares thousands where many islands have losses, since those are not cleared apart.
-func (b *barrier) worthFinishing(iterationWork int64) bool {
-	const sparedSteps, moreIterations, manyLossy = 200, 12, 100
-	if len(b.problem.Lossy) >= manyLossy {
-		return true
-	}
-	var rows int64
-	for _, l := range b.limits[len(b.problem.Roots):] {
-		if l.price > l.mw && l.over.price > l.over.mw {
-			rows++
-		}
-	}
-	return sparedSteps*workPerCell*rows*rows > moreIterations*iterationWork
+	return b.gap < usefulGap
 }

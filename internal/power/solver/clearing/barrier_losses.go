@@ -31,18 +31,21 @@ func (b *barrier) takenFlowsMW() []float64 {
 	return flowsMW
 }
 
-// mendLosses makes each island's what its flows call for.
-func (b *barrier) mendLosses() {
+// mendLosses makes each island's what some flows call for, and brings those up to date.
+func (b *barrier) mendLosses(flowsMW []float64) {
 	m := b.problem
 	if len(m.Lossy) == 0 {
 		return
 	}
-	flowsMW := b.takenFlowsMW()
+	supplyMW, localMW := make([]float64, len(m.Island)), make([]float64, len(m.Rows))
 	for n, x := range m.Lossy {
 		if b.lossPerMW[n] < 0 { // or else each MW that is lost would lose another
-			b.bids[b.firstLoss()+n].takenMW -= (flowsMW[x.Row] - m.Rows[x.Row].HighMW) / b.lossPerMW[n]
+			mw := -(flowsMW[x.Row] - m.Rows[x.Row].HighMW) / b.lossPerMW[n]
+			b.bids[b.firstLoss()+n].takenMW += mw
+			m.AddLossesMW(supplyMW, localMW, n, mw)
 		}
 	}
+	dense.AddScaled(flowsMW, 1, m.AddedMW(supplyMW, localMW))
 }
 
 // mendEnergy gives energy the price at which just those losses are taken, among some multipliers by row.

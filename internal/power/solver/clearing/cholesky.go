@@ -37,7 +37,7 @@ func (c *cholesky) blank(size int) dense.Matrix {
 	c.size = 0
 	c.reserve(size)
 	c.size = size
-	clear(c.Cells[:dense.Padded(size)*c.Stride])
+	clearCells(c.Cells[:dense.Padded(size)*c.Stride])
 	return c.Matrix
 }
 

@@ -14,6 +14,7 @@ const (
 	passedShare = 0.003 // of the pairs
 	// The last steps pass fewer, since the auction would have to mend those one by one.
 	carefulGap, carefulShare = 2, passedShare / 8
+	finishingPassed          = 4 // pairs
 	keptShare                = 0.2
 	edge                     = 0.93 // of the way to zero, for the first pair that is not passed
 )
@@ -188,7 +189,7 @@ func (b *barrier) shares() (mwShare, priceShare float64, sound bool) {
 		passed = int(carefulShare * float64(len(b.pairs)))
 	}
 	if b.finishing {
-		passed = 0
+		passed = min(passed, finishingPassed)
 	}
 	return all.mw.share(passed), all.price.share(passed), all.size <= math.MaxFloat64
 }

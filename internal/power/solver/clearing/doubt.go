@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // A barrier holds only the limits that flows have come near. A large region's front costs the cube of those, so there it also
@@ -186,20 +187,17 @@ func (b *barrier) shareOut() {
 			b.shareRequirement(n)
 			continue
 		}
-		sum, rows := m.Rows[l.row].Sum, []int{l.row}
-		if sum != nil {
-			rows = sum.Rows
+		branches := []market.Part{{Row: l.row, Weight: l.side}}
+		if l.row >= m.FirstSum() {
+			branches = m.PartsOf(l.row)
 		}
-		l.home, l.regions = m.Rows[rows[0]].Input, 0
-		for k, row := range rows {
-			p, weight := &b.parts[m.Rows[row].Input], l.side
-			if sum != nil {
-				weight = sum.Parts[k].Weight
-			}
+		l.home, l.regions = int(b.inputs[branches[0].Row]), 0
+		for _, branch := range branches {
+			p := &b.parts[b.inputs[branch.Row]]
 			if last := len(p.limits) - 1; last < 0 || int(p.limits[last]) != n {
 				p.limits, l.regions = append(p.limits, int32(n)), l.regions+1
 			}
-			p.uses = append(p.uses, use{len(p.limits) - 1, row, weight})
+			p.uses = append(p.uses, use{len(p.limits) - 1, branch.Row, branch.Weight})
 		}
 	}
 }

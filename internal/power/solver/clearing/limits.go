@@ -56,6 +56,7 @@ const (
 	gapStride       = 7    // every so many offers are sampled to find the nearest
 	nearMoves       = 2    // what so many steps would reach is watched; under 1, offers that are taken would be missed
 	multiplierShare = 0.02 // of a multiplier's move that unlisted offers' prices are presumed to follow
+	blindMove       = 10   // $/MWh, of a multiplier: see step
 	radiusShrink    = 0.8
 	sprintStalls    = 3
 

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -18,6 +19,8 @@ type part struct {
 	uses          []use
 	requirements  []use // those of its limits, which use no branch
 	blocks        []*block
+	entries       market.Uses // what the last sumEntries adds to each row that its offers use, but for the rooms
+	entryUses     []entryUse
 	buses, stride int
 	work          int64
 	tour          *sparse.Tour // of its mesh, once that is needed
@@ -28,6 +31,37 @@ type part struct {
 type use struct {
 	limit, row int // among the part's, and the market's
 	weight     float64
+}
+
+// An entryUse is what each MW of one of a part's offers adds to one of its entries.
+type entryUse struct {
+	offer, entry int32
+	perMW        float64
+}
+
+// listEntries leaves out the rooms, which only their blocks need.
+func (p *part) listEntries(m *market.Problem) {
+	places := map[int]int32{}
+	for k := range p.offers {
+		for _, u := range p.offers[k].uses {
+			if m.IsRoom(u.Row) {
+				continue
+			}
+			if _, known := places[u.Row]; !known {
+				places[u.Row], p.entries = int32(len(p.entries)), append(p.entries, market.Use{Row: u.Row})
+			}
+			p.entryUses = append(p.entryUses, entryUse{int32(k), places[u.Row], u.PerMW})
+		}
+	}
+}
+
+func (p *part) sumEntries(takenMW func(k int) float64) {
+	for n := range p.entries {
+		p.entries[n].PerMW = 0
+	}
+	for _, u := range p.entryUses {
+		p.entries[u.entry].PerMW += u.perMW * takenMW(p.first+int(u.offer))
+	}
 }
 
 // respondAll takes the largest regions one by one, since each has work for every core.

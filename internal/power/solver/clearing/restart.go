@@ -8,10 +8,10 @@ import (
 
 // restart moves an auction to where a barrier has ended, if it can, and returns the width for the next stage. The offers
 // are then too near their margins for the multipliers to say what is taken of them, so the point says that.
-func (a *auction) restart(limit int64, endGap float64) (width float64, ok bool) {
+func (a *auction) restart(limit int64) (width float64, ok bool) {
 	a.wakeAll()
 	b, p := newBarrier(a), a.point
-	if !b.run(limit, endGap) {
+	if !b.run(limit) {
 		return 0, false
 	}
 	copy(p.Multipliers, b.capped)
@@ -40,14 +40,10 @@ func (a *auction) restart(limit int64, endGap float64) (width float64, ok bool) 
 		}
 	}
 	clear(a.isActive)
-	a.active = nil
+	a.active, a.restarted = nil, true
 	a.unlistAll()
 	a.addRows(a.startingRows())
-	width = widthPerGap * b.gap
-	if b.finishing {
-		width = max(width, finishedWidth)
-	}
-	return min(ordinaryWidth, width), true
+	return clip(widthPerGap*b.gap, leastWidth, ordinaryWidth), true
 }
 
 // fillGroup scales a group's multipliers to its cap.

@@ -104,7 +104,7 @@ func (a *auction) firstStage(limit int64, recalls bool) (width float64) {
 		}
 		a.noteTaken()
 	}
-	if narrower, ok := a.restart(limit, lastGap); ok {
+	if narrower, ok := a.restart(limit); ok {
 		width = narrower
 	}
 	a.widen(width)

@@ -157,7 +157,8 @@ func (s *sprint) step() bool {
 		size = 0
 	}
 	// No listed offer answers to a coasting step, so their prices say nothing of the others'.
-	blind := s.coasting && s.partial
+	// A barrier leaves mostly such moves, of limits that are out by watts, and they come mixed with others.
+	blind := s.partial && (s.coasting || s.restarted && length*dense.Largest(direction) > blindMove)
 	if s.drift > 0 && (blind || s.drift+size > s.radius) {
 		moved, known := s.catchUp()
 		s.resetWatch()
