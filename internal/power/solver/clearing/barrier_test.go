@@ -38,7 +38,7 @@ func TestABarrierEndsAtThePricesOfTheAuction(t *testing.T) {
 		want := Solve(m, nil, NewShiftFactors())
 		m.Work = 0
 		restarted := newAuction(m, nil, NewShiftFactors())
-		if _, ok := restarted.restart(m.AuctionBudget, 1e-3); !ok {
+		if _, ok := restarted.restart(m.AuctionBudget); !ok {
 			t.Fatal("the barrier gives up")
 		}
 		m.Reprice(restarted.point)
@@ -78,7 +78,7 @@ func TestABarrierPricesTheWholeMarket(t *testing.T) {
 			}
 			m.Work = 0
 			restarted := newAuction(m, nil, NewShiftFactors())
-			if _, ok := restarted.restart(m.AuctionBudget, 1e-4); !ok {
+			if _, ok := restarted.restart(m.AuctionBudget); !ok {
 				t.Fatalf("%s: the barrier gives up", name)
 			}
 			got := restarted.point
