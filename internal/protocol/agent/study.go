@@ -16,6 +16,15 @@ type studies struct {
 	made      map[pool.Hash]bool              // only of skeletons that the agent holds
 }
 
+// onForecast takes one with a preview as just that. It travels behind all else, and so may be overtaken.
+func (r *ownRegion) onForecast(from int, m *message.Forecast) {
+	if m.Preview != nil {
+		r.reader.Expect(m.Preview)
+	} else {
+		r.survey.forecasts[from] = m.Skeleton
+	}
+}
+
 // unstudied returns the skeleton that the agent should study next, or nil.
 func (v *survey) unstudied(roster *pool.Roster) *message.Skeleton {
 	for _, o := range v.offers {

@@ -15,12 +15,12 @@ func TestASkeletonIsStudiedOnlyOnceAMajorityOfTheReplicasHaveForecastIt(t *testi
 	b.send(1, s.Since(nil), forecast, forecast)
 	b.send(2, &message.Forecast{Skeleton: switched(s, 1).Digest()})
 	b.send(1)
-	if v.trusts(s) || b.dueStudy() != nil || !b.agentStatus(1).Studying {
+	if v.trusts(s) || b.dueStudy() != nil || !b.agentStatus(1).Preparing {
 		t.Fatal("one replica's word was enough")
 	}
 	b.send(3, forecast)
 	b.send(1)
-	if !v.trusts(s) || b.agentStatus(1).Studying {
+	if !v.trusts(s) || b.agentStatus(1).Preparing {
 		t.Fatal("the agent has not studied what two replicas forecast")
 	}
 	b.send(3, &message.Forecast{}, forecast)

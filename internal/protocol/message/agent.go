@@ -65,8 +65,8 @@ type AgentStatus struct {
 	LacksStarts bool
 	// Skeletons are those that it holds: see Survey.
 	Skeletons []pool.Hash
-	// Studying says that it has yet to study the newest of those. That is only for people to know.
-	Studying bool
+	// Preparing says that it has yet to study the newest of those, or is writing to its vault between intervals.
+	Preparing bool
 }
 
 // Blank reports whether the agent knows that it may have forgotten its votes, and has yet to catch up.
@@ -158,7 +158,7 @@ func (s *AgentStatus) Code(c *wire.Coder) {
 	wire.Uint(c, &s.ReportBytes)
 	wire.Uint(c, &s.Acted)
 	c.Bool(&s.Withdraws)
-	c.Flags(&s.LacksStarts, &s.Studying)
+	c.Flags(&s.LacksStarts, &s.Preparing)
 	wire.List(c, &s.Skeletons, limits.SkeletonsHeld)
 }
 

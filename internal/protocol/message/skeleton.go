@@ -114,6 +114,7 @@ type Survey struct {
 // but an agent studies the one that a majority of the replicas name.
 type Forecast struct {
 	Skeleton pool.Hash
+	Preview  *contingency.Brief // of the agent's next brief, or nil: see contingency.Reader.Expect
 }
 
 // Beyond returns the equivalents that are not in an earlier skeleton, which may be nil.
@@ -298,4 +299,7 @@ func (v *Survey) Code(c *wire.Coder) {
 }
 
 // Code implements wire.Value.
-func (f *Forecast) Code(c *wire.Coder) { f.Skeleton.Code(c) }
+func (f *Forecast) Code(c *wire.Coder) {
+	f.Skeleton.Code(c)
+	wire.Optional(c, &f.Preview)
+}

@@ -26,6 +26,7 @@ type surveyor struct {
 	library *library
 
 	forecaster *forecaster
+	previews   previews
 	// isNew says that no dispatch has been solved on the skeleton, so that all the agents may lack it.
 	isNew bool
 
@@ -46,7 +47,9 @@ func (s *surveyor) step() {
 	}
 	if s.of != it {
 		if s.networks == nil || s.of.number+1 != it.number || s.of.roster != it.roster {
-			s.skeleton = s.library.recallSkeleton()
+			s.skeleton, s.previews = s.library.recallSkeleton(), previews{}
+		} else {
+			s.previews = previewsAfter(s.of, s.networks)
 		}
 		s.of, s.networks, s.awaited, s.isNew = it, nil, 0, false
 	}
@@ -73,6 +76,9 @@ func (s *surveyor) step() {
 		s.out.Post(pool.Agent(region), s.change(index).Survey())
 	}
 	s.announce(lacks)
+	if changed {
+		s.sendPreviews()
+	}
 	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried()
 }
 
@@ -87,8 +93,11 @@ func (s *surveyor) announce(lacks []rounds.Lack) {
 	for _, lack := range lacks {
 		tell(lack.Region)
 	}
+	if s.networks == nil && !s.isNew {
+		return
+	}
 	for _, agent := range s.it.roster.Agents {
-		if l := s.library.link(agent.Party.ID); l.connected && l.agentStatus.Studying && slices.Contains(l.agentStatus.Skeletons, digest) {
+		if l := s.library.link(agent.Party.ID); l.connected && l.agentStatus.Preparing && slices.Contains(l.agentStatus.Skeletons, digest) {
 			tell(agent.Party.ID)
 		}
 	}
@@ -101,7 +110,7 @@ func (s *surveyor) preparing() bool {
 	}
 	studying := func(m *pool.Member) bool {
 		l := s.library.link(m.Party.ID)
-		return l.connected && (l.agentStatus.Studying || s.isNew && !slices.Contains(l.agentStatus.Skeletons, s.skeleton.Digest()))
+		return l.connected && (l.agentStatus.Preparing || s.isNew && !slices.Contains(l.agentStatus.Skeletons, s.skeleton.Digest()))
 	}
 	return s.forecaster.busy() || slices.ContainsFunc(s.it.roster.Agents, studying)
 }

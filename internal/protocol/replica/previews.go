@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// previews are what a replica keeps of one interval's briefs, so that it can send the next one's lines
+// early if some region switches: see contingency/preview.go. The witnesses do that, since their lines are idle.
+type previews struct {
+	outlines []contingency.Outline // by index, or nil once they have been used
+	networks []*signed.Equivalent  // likewise: those that the briefs were made on
+}
+
+// previewsAfter takes an interval that is over, and the networks of its last reports.
+func previewsAfter(last *interval, networks []*signed.Equivalent) previews {
+	for _, rd := range slices.Backward(last.roundStore.All()) {
+		if rd.Briefs != nil && rd.Certificate != nil {
+			p := previews{networks: networks}
+			for _, b := range rd.Briefs {
+				p.outlines = append(p.outlines, b.Outline())
+			}
+			return p
+		}
+	}
+	return previews{}
+}
+
+// sendPreviews is called when the reports show a network. It sends only the large ones, and once in an interval.
+func (s *surveyor) sendPreviews() {
+	it, p := s.it, s.previews
+	s.previews = previews{}
+	turn, witnesses := s.self.turnsAfter(s.self.leader()), len(it.roster.Replicas)-1
+	if turn == 0 || p.networks == nil {
+		return
+	}
+	sheets := make([][]contingency.Line, len(s.networks))
+	for index, e := range s.networks {
+		if was := p.networks[index]; e != nil && (was == nil || was.Lines != e.Lines) {
+			if t := it.reports.Newest(index).Topology(); t.Lines != nil {
+				sheets[index] = t.Sheet()
+			}
+		}
+	}
+	for index := turn - 1; index < len(p.outlines); index += witnesses {
+		m := &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: p.outlines[index].Preview(sheets)}
+		if s.networks[index] != nil && limits.Large(it.roster, message.Size(m)) {
+			s.out.Post(pool.Agent(it.roster.Region(index)), m)
+		}
+	}
+}
