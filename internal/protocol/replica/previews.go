@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -31,7 +30,7 @@ func previewsAfter(last *interval, networks []*signed.Equivalent) previews {
 	return previews{}
 }
 
-// sendPreviews is called when the reports show a network. It sends only the large ones, and once in an interval.
+// sendPreviews is called when the reports show a network. It sends them only once in an interval.
 func (s *surveyor) sendPreviews() {
 	it, p := s.it, s.previews
 	s.previews = previews{}
@@ -49,7 +48,7 @@ func (s *surveyor) sendPreviews() {
 	}
 	for index := turn - 1; index < len(p.outlines); index += witnesses {
 		m := &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: p.outlines[index].Preview(sheets)}
-		if s.networks[index] != nil && limits.Large(it.roster, message.Size(m)) {
+		if s.networks[index] != nil && len(m.Preview.Excerpts) > 0 {
 			s.out.Post(pool.Agent(it.roster.Region(index)), m)
 		}
 	}
