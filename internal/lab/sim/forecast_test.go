@@ -92,13 +92,14 @@ func TestAPartyThatStartsAgainGetsTheNetworkBeforeTheOpening(t *testing.T) {
 	}
 }
 
+// Solves take no time here, so most surveys are sent twice: once more with the update.
 func TestASwitchingInEveryRegionCostsAFractionOfTheSkeleton(t *testing.T) {
 	longtest.Medium(t)
 	t.Parallel()
 	s := changed(withLargeSkeleton(2), openALine)
 	sent := networkSent(&s)
 	play(t, s, allSaved, namesNobody)
-	if sent[2] == 0 || 3*sent[2] > sent[0] {
+	if sent[2] == 0 || 2*sent[2] > sent[0] {
 		t.Errorf("the network's bytes by interval are %v", sent)
 	}
 }

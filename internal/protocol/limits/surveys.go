@@ -24,6 +24,11 @@ func LargeSurvey(r *pool.Roster, bytes int) bool {
 	return Large(r, bytes) || bytes*len(r.Agents) > surveysWithRoundBytes
 }
 
+// ShortSurvey reports whether a leader could send every agent a survey of so many bytes just before an update, and make none late.
+func (t Timing) ShortSurvey(r *pool.Roster, bytes int) bool {
+	return TransferTime(bytes) <= t.AllowedDelay/2 && bytes*len(r.Agents) <= surveysWithRoundBytes
+}
+
 // SurveyPause is how long a replica waits, once it has served the agents that have it at some rank, before it serves those that have it
 // at the next. Unless two replicas are faulty, a third copy could only take the line from one that is on its way, so it waits for that.
 func (t Timing) SurveyPause(bytes, rank int) time.Duration {

@@ -111,8 +111,23 @@ func (lib *library) recallSkeleton() *message.Skeleton {
 func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
 	m := rd.For(lib.it.roster, index)
 	u, isUpdate := m.(*signed.Update)
-	if !isUpdate || u.Skeleton.IsZero() {
+	if !isUpdate {
 		return m
+	}
+	c := lib.lacked(rd, u)
+	if c == nil {
+		return u
+	}
+	if !limits.LargeSurvey(lib.it.roster, c.Bytes) || !lib.surveys.OnItsWay(lib.it.roster.Region(index), u.Skeleton, lib.clock.Running, lib.it.timing.Turn) {
+		u.Survey = c.Equivalents
+	}
+	return u
+}
+
+// lacked is what the agent of an update lacks of its skeleton, or nil.
+func (lib *library) lacked(rd *rounds.Round, u *signed.Update) *rounds.Change {
+	if u.Skeleton.IsZero() {
+		return nil
 	}
 	if lib.skeletons.Find(u.Skeleton) == nil { // the round was certified before this replica could check it
 		if p, missing := lib.problem(rd.Body.Inputs); len(missing) == 0 {
@@ -121,23 +136,31 @@ func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
 	}
 	skeleton, basedOn := lib.skeletons.Find(u.Skeleton), lib.it.reports.Find(u.BasedOn)
 	if skeleton == nil || basedOn == nil {
-		return u
+		return nil
 	}
-	c := lib.change(skeleton, basedOn, &lib.link(basedOn.Region).agentStatus)
-	if c == nil {
-		return u
-	}
-	if !limits.LargeSurvey(lib.it.roster, c.Bytes) || !lib.surveys.OnItsWay(basedOn.Region, u.Skeleton, lib.clock.Running, lib.it.timing.Turn) {
-		u.Survey = c.Equivalents
-	}
-	return u
+	return lib.change(skeleton, basedOn, &lib.link(basedOn.Region).agentStatus)
 }
 
-// post sends the agent at an index a round, unless that leaves it out.
+// isShort reports whether a large change, which may be nil, has a survey that no round need wait for: see post.
+func (lib *library) isShort(c *rounds.Change) bool {
+	roster := lib.it.roster
+	return c != nil && limits.LargeSurvey(roster, c.Bytes) && c.Base != nil && lib.it.timing.ShortSurvey(roster, len(c.Survey().Packed))
+}
+
+// post sends the agent at an index a round, unless that leaves it out. A short survey goes just before
+// an update, unless the agent has said that it holds that skeleton. Another replica's may yet be on its way.
 func (lib *library) post(rd *rounds.Round, index int, out *Output) {
-	if m := lib.forAgent(rd, index); m != nil {
-		out.Post(lib.it.agent(index), m)
+	m := lib.forAgent(rd, index)
+	if m == nil {
+		return
 	}
+	if u, isUpdate := m.(*signed.Update); isUpdate {
+		if c := lib.lacked(rd, u); lib.isShort(c) {
+			u.Survey = nil
+			out.Post(lib.it.agent(index), c.Survey())
+		}
+	}
+	out.Post(lib.it.agent(index), m)
 }
 
 // nonces lists those of the regions that a dispatch covers, in order.

@@ -79,7 +79,12 @@ func (s *surveyor) step() {
 	if changed {
 		s.sendPreviews()
 	}
-	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried()
+	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried() && slices.ContainsFunc(lacks, s.isLong)
+}
+
+func (s *surveyor) isLong(lack rounds.Lack) bool {
+	index, _ := s.it.roster.Index(lack.Region)
+	return !s.library.isShort(s.change(index))
 }
 
 // announce forecasts the skeleton to each agent that needs a survey of it, or has had one and has yet to study it.

@@ -27,8 +27,7 @@ type Change struct {
 	Equivalents []model.Equivalent
 	Bytes       int                    // of those, in an update
 	Survey      func() *message.Survey // has them in fewer, by their differences from the base's
-
-	base *message.Skeleton
+	Base        *message.Skeleton      // or nil
 }
 
 // Add keeps a skeleton, unless it is nil.
@@ -67,7 +66,7 @@ func (ss *Skeletons) Change(s *message.Skeleton, held ...pool.Hash) *Change {
 	}
 	best := ss.since(s, nil)
 	for _, digest := range held {
-		if other := ss.since(s, ss.Find(digest)); other.Bytes < best.Bytes || other.Bytes == best.Bytes && best.base == nil {
+		if other := ss.since(s, ss.Find(digest)); other.Bytes < best.Bytes || other.Bytes == best.Bytes && best.Base == nil {
 			best = other
 		}
 	}
