@@ -2,7 +2,8 @@
 
   add_stores.py WORKLOAD COUNT SEED
 
-They have about 5% of its load, at buses that have some. Each worth passes through the usual prices, so many are marginal.
+They have about 5% of its load, at buses that have some. Each worth passes through the usual prices,
+so many are marginal.
 """
 import random
 import re
@@ -19,7 +20,8 @@ def table(name: str) -> re.Match[str]:
     return found
 
 
-loads = {row[0]: float(row[2]) for row in map(str.split, table("bus")[1].splitlines()) if float(row[2]) > 0 and row[1] != "4"}
+loads = {row[0]: float(row[2]) for row in map(str.split, table("bus")[1].splitlines())
+         if float(row[2]) > 0 and row[1] != "4"}
 first, buses, mean_mw = len(table("gen")[1].splitlines()) + 1, sorted(loads), 0.05 * sum(loads.values()) / count
 rows = {"gen": "", "gencost": ""}
 files = {"stores": "interval,gen,min_mwh,max_mwh,charge,discharge\n", "energy": "interval,gen,mwh\n",
@@ -31,7 +33,8 @@ for gen in range(first, first + count):
     rows["gencost"] += "\t2\t0\t0\t3\t0\t0\t0;\n"
     files["stores"] += f"1,{gen},{0.1 * full:.2f},{full},{draw.uniform(0.9, 0.96):.2f},{draw.uniform(0.9, 0.96):.2f}\n"
     files["energy"] += f"1,{gen},{full * draw.uniform(0.1, 1):.2f}\n"
-    files["worth"] += "".join(f"1,{gen},{share * full:.2f},{times * worth:.2f}\n" for share, times in ((0.1, 4), (0.4, 1.2), (1, 0.6)))
+    files["worth"] += "".join(f"1,{gen},{share * full:.2f},{times * worth:.2f}\n"
+                              for share, times in ((0.1, 4), (0.4, 1.2), (1, 0.6)))
     files["curves"] += f"1,{gen},0,-2\n1,{gen},0,2\n"
 for name, more in rows.items():
     at = table(name).end(1)
