@@ -221,6 +221,15 @@ func TestALargePoolsDefaultDeadlineHasRoomForItsCentralSolves(t *testing.T) {
 	}
 }
 
+// A cold start's rounds take about as long as one central solve. They once had 2 s after a liar's share, whatever the grid.
+func TestOneBadLeaderLeavesALargeGridTimeForItsRounds(t *testing.T) {
+	roster := withBuses(70_000)
+	roster.Settings.DeadlineMs = limits.DefaultDeadline(roster).Milliseconds()
+	if timing := limits.TimingOf(roster); timing.Hurry-timing.Turn < timing.LongestSolve() {
+		t.Errorf("a turn of %v, and a central solve after %v", timing.Turn, timing.Hurry)
+	}
+}
+
 // An agent's bytes may take one patience once the pool hurries: see attendance.Register.Briefed.
 func TestTheSumAllowsForLongBriefs(t *testing.T) {
 	for _, size := range []struct{ agents, replicas int }{{40, 3}, {40, 5}, {400, 3}, {400, 5}} {
@@ -260,10 +269,10 @@ func TestThousandsOfRegionsGetTimeForTheirSurveysWithinThePeriod(t *testing.T) {
 
 // That size is the one in docs/deployment.md.
 func TestTheSumFitsAPeriodAtTheLargestSupportedSize(t *testing.T) {
-	if openbug.Expect(t, `the sum needs 5m\d+s, and the deadline is 5m0s`) {
+	if openbug.Expect(t, `the sum needs 10m\d+s, and the deadline is 5m0s`) {
 		return
 	}
-	roster := withBuses(100_000)
+	roster := withBuses(200_000)
 	roster.Agents, roster.Settings.PeriodMs = make([]*pool.Member, 5000), (5 * time.Minute).Milliseconds()
 	roster.Settings.DeadlineMs = limits.DefaultDeadline(roster).Milliseconds()
 	if timing := limits.TimingOf(roster); !addsUp(timing) {

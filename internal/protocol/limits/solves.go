@@ -9,6 +9,9 @@ import (
 // LongestSolve (1.5 s) is what the sum allows each central solve with its check. It is longer beyond 9,000 buses.
 func (t Timing) LongestSolve() time.Duration { return max(t.Deadline/10/Dispatches, t.solve) }
 
+// beyondUsualSolve is how much longer a central solve takes than the usual deadline allows for.
+func (t Timing) beyondUsualSolve() time.Duration { return max(t.solve-UsualDeadline/10/Dispatches, 0) }
+
 // ShortForSolves reports whether the limits do not add up, in a pool in which one more solve costs more than an agent's silence.
 func (t Timing) ShortForSolves() bool { return t.solve > t.Patience && !t.Fits() }
 

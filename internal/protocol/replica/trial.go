@@ -38,7 +38,9 @@ func (w *witness) tryWhenSlow(leader *peer) {
 	if w.own.working { // the leader is making the same dispatch
 		return
 	}
-	if w.solved.after > it.certified() && !it.disclosed { // its solve beside the leader's has served as the trial
+	// The same goes for work that the witness has already done beside the leader. That has served as the trial.
+	drafted := w.own.passed && rd != nil && rd.Header.Round == w.own.after
+	if !it.disclosed && (drafted || w.solved.after > it.certified()) {
 		return
 	}
 	// The trial of a central solve is also its check, so the sooner it starts the better. That of an ordinary round

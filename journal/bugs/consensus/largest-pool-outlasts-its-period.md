@@ -8,7 +8,6 @@
 
 **Fix.** Still open. Those surveys would have to get cheaper, or the pool hurry sooner. A longer period avoids it.
 
-We worked the second out, and did not build it. At a deadline of 300 s the pool gives up after 294.5, and needs 256.65 once it hurries. That leaves 37.85 s for the rounds.
-One bad leader can waste 52 s, so every such leader would bring on a disclosure, unless turns were shortened too. The surveys have not been tried.
+A leader's share [no longer grows with the solves](../../decisions/keeping-a-turn.md#the-sum), so that pool now needs 258 s. But a pool may now have 200,000 buses, which need 600 s in 5,000 regions. The surveys have not been tried.
 
 **Test.** `TestTheSumFitsAPeriodAtTheLargestSupportedSize` is expected to fail.
