@@ -48,7 +48,13 @@ In the simulator, with nobody lying:
 | three solves of 11 s, at 60 s | the regions disclose their data | saved in 33.5 s without |
 
 With the share's rule and the warm trials alone, `congestion` kept one leader through five rounds, and was still refused: its fifth solve ran out of time.
-DRILLS
+
+At `abbab01a`, which has the next leader solve too and a quicker solver, one run of each on 16 overloaded cores gave these. They were not judged.
+
+| | `515aba9e` | `abbab01a` |
+| --- | --- | --- |
+| `congestion`, as the ratings fall | five changes of leader, a central solve, refused | no change, no central solve, saved in 35.6 s |
+| `forty`, cold | four changes in 31 s, a central solve, refused | one, at 29 s. It used up all its steps of bids, and so still had a central solve, and was refused. |
 
 ## The sum
 
