@@ -25,7 +25,7 @@ const (
 func (r *Region) windowOf(u *interior.Unit, price, widening float64) float64 {
 	window := widening * r.method.WindowAt(price)
 	if r.method.Relative && u.IsPenalty() {
-		return max(window, penaltyWindowShare*math.Abs(u.C1))
+		return max(window, widening*penaltyWindowShare*math.Abs(u.C1))
 	}
 	return window
 }

@@ -78,8 +78,8 @@ func TestAShortageIsBidEarlyButNotForEver(t *testing.T) {
 }
 
 func TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow(t *testing.T) {
-	const markup = 2000 // so that eight windows span three offers
-	if offers := play(t, resumed(relative), ladder(markup), markup+55, markup+105); !slices.Equal(offers, []int{0, 5, 13}) {
+	const markup = 2000 // so that eight windows span three offers, and the shortage
+	if offers := play(t, resumed(relative), ladder(markup), markup+55, markup+105); !slices.Equal(offers, []int{0, 5, 14}) {
 		t.Error("passed in two rounds, it bid", offers)
 	}
 	if offers := play(t, resumed(relative), ladder(markup), markup+105, markup+105, markup+105); !slices.Equal(offers, []int{0, 10, 10, 10}) {

@@ -40,7 +40,8 @@ func (a *auction) recall() {
 		}
 		for k, mw := range lastMW {
 			o := &a.offers[m.FirstBid[i]+k]
-			if mw = clip(mw, o.lowMW, o.highMW); o.inPlant || math.Abs(o.lift-mw/o.slope) < ordinaryWidth {
+			mw = clip(mw, o.lowMW, o.highMW)
+			if o.inPlant || math.Abs(o.lift-mw/o.slope) < ordinaryWidth {
 				takenMW[o.index] = mw
 			}
 		}

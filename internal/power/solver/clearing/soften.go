@@ -55,7 +55,8 @@ func (a *auction) soften(limit int64, recalls bool) {
 	steps := a.sprintSteps
 	for width := a.firstStage(limit, recalls); ; a.iterate(limit, check.AdmitMW) {
 		a.noteTaken()
-		settled := steps-a.sprintSteps <= settledSteps || a.strain() < settledShare*width
+		// A recalled stage takes few steps however far its tied offers are from their shares.
+		settled := !recalls && steps-a.sprintSteps <= settledSteps || a.strain() < settledShare*width
 		width /= widthRatio
 		if width < a.lastWidth() || !a.mayWork(limit) || settled {
 			width = 0
