@@ -99,7 +99,9 @@ func TestAMalformedDifferenceIsTurnedDown(t *testing.T) {
 		"a short column":          func(d *model.Difference) { d.Columns[0].Of = d.Columns[0].Of[1:] },
 		"too few errors":          func(d *model.Difference) { d.Errors = d.Errors[:len(d.Errors)/2] },
 		"too many errors":         func(d *model.Difference) { d.Errors = append(d.Errors, 2) },
-		"endless zeros":           func(d *model.Difference) { d.Errors = slices.Concat([]byte{0}, slices.Repeat([]byte{255}, 9), []byte{1}) },
+		"endless zeros": func(d *model.Difference) {
+			d.Errors = slices.Concat([]byte{0}, slices.Repeat([]byte{255}, 9), []byte{1})
+		},
 	} {
 		d := sent(t, good)
 		spoil(d)

@@ -155,7 +155,9 @@ func CodeNote(c *wire.Coder, note **contingency.Note) {
 func isRough(n *contingency.Note) bool {
 	const mostMW = 1 << 40 // far below where steps would be lost
 	for _, list := range flowsOf(n) {
-		if slices.ContainsFunc(*list, func(mw float64) bool { return !(math.Abs(mw) <= mostMW) || mw != math.Trunc(mw*roughStepsPerMW)/roughStepsPerMW }) {
+		if slices.ContainsFunc(*list, func(mw float64) bool {
+			return !(math.Abs(mw) <= mostMW) || mw != math.Trunc(mw*roughStepsPerMW)/roughStepsPerMW
+		}) {
 			return false
 		}
 	}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -18,16 +19,23 @@ type Placing struct {
 	Lines []int // by monitored line
 }
 
-// What a mesh in a report may cost, for each of its edges. No region of PGLib's grids takes over 152 updates to factor.
+// What a mesh in a report may cost, for each of its edges.
 const (
-	meshWorkPerEdge    = 200
 	meshEntriesPerEdge = 8   // of its factor
 	meshBytesPerPart   = 150 // of memory, for each edge and node
 )
 
+// mostWork bounds the updates that factoring a mesh may take. A grid is nearly planar, so those for each edge grow with the root
+// of its size: no region of PGLib's grids takes over 152, and one of 15,500 buses takes 207. Its lines may cost a replica 500 anyway.
+func (m *Mesh) mostWork() int64 {
+	const leastPerEdge, mostPerEdge, perRoot = 200, 500, 4
+	edges := len(m.Edges)
+	return int64(edges) * min(max(int64(perRoot*math.Sqrt(float64(edges))), leastPerEdge), mostPerEdge)
+}
+
 // slight reports whether a mesh is as cheap to work with as a real network.
 func (m *Mesh) slight() bool {
-	return m.Factor().Work() <= int64(meshWorkPerEdge*len(m.Edges)) && m.Factor().Size() <= meshEntriesPerEdge*len(m.Edges) &&
+	return m.Factor().Work() <= m.mostWork() && m.Factor().Size() <= meshEntriesPerEdge*len(m.Edges) &&
 		m.Nodes*len(m.Factor().Kept) <= MaxShiftFactors
 }
 
@@ -217,7 +225,7 @@ func (m *Mesh) factorise() bool {
 	for _, node := range m.Keep {
 		keep[node] = true
 	}
-	whole, err := NewMesh(m.Edges, keep, int64(meshWorkPerEdge*len(m.Edges)))
+	whole, err := NewMesh(m.Edges, keep, m.mostWork())
 	if err != nil {
 		return false
 	}

@@ -237,6 +237,15 @@ func TestAMeshWithTooManyEntriesOrSharesOrUpdatesIsNotSlight(t *testing.T) {
 	}
 }
 
+// Without its mesh, such a region's report has no room for the offers that it needs, and its interval ends in a central solve.
+func TestTheMeshOfAVeryLargeRegionTravels(t *testing.T) {
+	m := lattice(t, 140)
+	perEdge := m.Factor().Work() / int64(len(m.Edges))
+	if perEdge <= 200 || !m.Travels(0) || !(&Mesh{Nodes: m.Nodes, Edges: m.Edges, Keep: m.Keep}).factorise() {
+		t.Errorf("it takes %d updates and %d entries for each edge, and travels: %t", perEdge, m.Factor().Size()/len(m.Edges), m.Travels(0))
+	}
+}
+
 func TestAnAbridgedReportIsNotWorkedOutBeyondItsMemory(t *testing.T) {
 	m := lattice(t, 20)
 	earlier, later := placed(t, m, 400, 0), placed(t, m, 400, 500)
