@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/timer"
 )
 
 // A forecaster gets a replica ready for a large network before an interval opens on it: after a start, and under each new roster.
@@ -31,6 +32,7 @@ type forecaster struct {
 	topologies *rounds.Topologies
 
 	roster  *pool.Roster // that of the last forecast
+	again   timer.Timer  // until it looks again for what it lacked
 	making  bool
 	made    *forecast     // until the surveyor has taken it
 	toStudy []model.Input // until the solver is free
@@ -62,7 +64,7 @@ func (f *forecaster) step(it *interval) {
 	switch {
 	case !it.roster.Settings.Market.Contingencies.On() || it.opening.open || it.register.Opened():
 		f.made, f.toStudy = nil, nil
-	case f.roster != it.roster && !f.making:
+	case f.roster != it.roster && !f.making && f.again.Due(f.worker.clock.Running, limits.Retry):
 		f.begin(it)
 	case f.toStudy != nil && !f.worker.busy:
 		f.study()
