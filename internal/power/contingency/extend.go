@@ -66,35 +66,63 @@ var trailCells = sync.Pool{New: func() any { return new([]float64) }}
 // shareCells is the same for the shares that it finds.
 var shareCells = sync.Pool{New: trailCells.New}
 
+// trailsInDoubt returns the signed trail of each of some lines that is in any doubt, and the sizes of its entries. It uses the memory of cells.
+func (p *Patch) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (trails, sizes [][]float64) {
+	s, here := p.skeleton, p.skeleton.trails[p.regionIndex]()
+	var doubted []int
+	isDoubted := make([]bool, len(lines))
+	for _, d := range doubts {
+		for _, at := range d.lines {
+			isDoubted[at] = true
+		}
+	}
+	for at := range lines {
+		if isDoubted[at] {
+			doubted = append(doubted, at)
+		}
+	}
+	width := here.Matrix().Stride
+	*cells = slices.Grow((*cells)[:0], 2*len(doubted)*width)
+	free := (*cells)[:cap(*cells)]
+	trails, sizes = make([][]float64, len(lines)), make([][]float64, len(lines))
+	m := s.mixers.Get().(*mixer)
+	defer s.mixers.Put(m)
+	var some []branch
+	for batch := range slices.Chunk(doubted, linesAtOnce) {
+		some = some[:0]
+		for _, at := range batch {
+			some = append(some, p.branches[lines[at]])
+		}
+		mixed := m.mix(s, some, here.Matrix(), here.Length)
+		for i, at := range batch {
+			if i < len(mixed) && !some[i].stiffTerms {
+				trails[at] = append(free[:0:width], mixed[i]...)
+			} else {
+				trails[at] = s.trail(&some[i], free[:0:width])
+			}
+			sizes[at], free = free[width:][:here.Length], free[2*width:]
+			for k, x := range here.Sign(trails[at]) {
+				sizes[at][k] = math.Abs(x)
+			}
+		}
+	}
+	return trails, sizes
+}
+
 // resolve tries a finer bound on each doubt, and then works out the shares.
 func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 	s := c.skeleton
 	here := s.trails[p.regionIndex]()
 	var block, shares, signed []float64
-	trails, sizes := make([][]float64, len(lines)), make([][]float64, len(lines))
-	width := here.Matrix().Stride
 	kept := trailCells.Get().(*[]float64)
 	defer trailCells.Put(kept)
-	inDoubt := 0
-	for _, d := range doubts {
-		inDoubt += len(d.lines)
-	}
-	*kept = slices.Grow((*kept)[:0], 2*min(inDoubt, len(lines))*width)
-	free := (*kept)[:cap(*kept)]
+	trails, sizes := p.trailsInDoubt(lines, doubts, kept)
 	near, nearShares := make([][]nearRegion, len(lines)), shareCells.Get().(*[]float64)
 	defer shareCells.Put(nearShares)
 	*nearShares = (*nearShares)[:0]
 	for _, d := range doubts {
 		j, there := d.regionIndex, s.trails[d.regionIndex]()
 		doubted := slices.DeleteFunc(d.lines, func(at int) bool {
-			line := &p.branches[lines[at]]
-			if trails[at] == nil {
-				trails[at], sizes[at] = here.Sign(s.trail(line, free[:0:width])), free[width:][:here.Length]
-				free = free[2*width:]
-				for k, x := range trails[at] {
-					sizes[at][k] = math.Abs(x)
-				}
-			}
 			return c.quiet(&p.watches[lines[at]], sparse.Product(sizes[at], c.widths[j].entries, d.shared)*(1+1e-5), j)
 		})
 		ports, byBlock := len(there.Of), len(doubted) > len(here.Of)
