@@ -4,19 +4,19 @@ import "fmt"
 
 // A Size counts what decides how long a pool's intervals take.
 type Size struct {
-	Regions, Buses, Lines int
-	TieEnds               int // two for each tie
-	LargestBuses          int // of any one region
-	Secure                bool
+	Regions, Buses, Lines  int
+	TieEnds                int // two for each tie
+	LargestBuses, MostTies int // of any one region
+	Secure                 bool
 }
 
-// Supported is the largest pool. The last two counts bind only with contingencies. It is a little beyond
+// Supported is the largest pool. The last three counts bind only with contingencies. It is a little beyond
 // the largest that were timed: see docs/performance.md. It is no rule of the protocol, so a larger ledger can still be read.
-var Supported = Size{Regions: 5_000, Buses: 200_000, Lines: 400_000, TieEnds: 2 * 30_000, LargestBuses: 40_000}
+var Supported = Size{Regions: 5_000, Buses: 200_000, Lines: 400_000, TieEnds: 2 * 30_000, LargestBuses: 40_000, MostTies: 1_000}
 
 // With returns the size with one more region.
 func (s Size) With(buses, lines, ties int) Size {
-	return Size{s.Regions + 1, s.Buses + buses, s.Lines + lines, s.TieEnds + ties, max(s.LargestBuses, buses), s.Secure}
+	return Size{s.Regions + 1, s.Buses + buses, s.Lines + lines, s.TieEnds + ties, max(s.LargestBuses, buses), max(s.MostTies, ties), s.Secure}
 }
 
 // SizeOf is that of some regions in a market.
@@ -46,7 +46,8 @@ func (s Size) Check(before Size) error {
 	if s.Secure {
 		counts = append(counts,
 			count{s.TieEnds / 2, before.TieEnds / 2, Supported.TieEnds / 2, "ties under N-1", "merge some regions"},
-			count{s.LargestBuses, before.LargestBuses, Supported.LargestBuses, "buses in one region under N-1", "split that region"})
+			count{s.LargestBuses, before.LargestBuses, Supported.LargestBuses, "buses in one region under N-1", "split that region"},
+			count{s.MostTies, before.MostTies, Supported.MostTies, "ties at one region under N-1", "draw that region's border where fewer lines cross it"})
 	}
 	for _, c := range counts {
 		if c.has > max(c.most, c.had) {
