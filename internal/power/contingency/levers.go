@@ -213,12 +213,18 @@ func (c *Screener) findLevels(hubs []int) {
 	byBus := s.anglesFromHubs(hubs)
 	spread(len(lacking), func(n int) {
 		if p := lacking[n]; p.reach == nil {
-			p.hubs, p.levels, p.ranges = hubs, p.levelsFrom(hubs, byBus), make([][]levelRange, len(p.branches))
-			for i, levels := range p.levels {
-				p.ranges[i] = rangesOf(levels)
-			}
+			p.hubs, p.levels = hubs, p.levelsFrom(hubs, byBus)
+			p.findRanges()
 		}
 	})
+}
+
+// findRanges follows the levels of a patch that has no reach.
+func (p *Patch) findRanges() {
+	p.ranges = make([][]levelRange, len(p.levels))
+	for i, levels := range p.levels {
+		p.ranges[i] = rangesOf(levels)
+	}
 }
 
 // hasLevels reports whether a patch has those of some hubs, and perhaps of others.
