@@ -12,7 +12,7 @@ type Size struct {
 
 // Supported is the largest pool. The last three counts bind only with contingencies. It is a little beyond
 // the largest that were timed: see docs/performance.md. It is no rule of the protocol, so a larger ledger can still be read.
-var Supported = Size{Regions: 5_000, Buses: 200_000, Lines: 400_000, TieEnds: 2 * 30_000, LargestBuses: 40_000, MostTies: 1_000}
+var Supported = Size{Regions: 5_000, Buses: 200_000, Lines: 400_000, TieEnds: 2 * 30_000, LargestBuses: 40_000, MostTies: 750}
 
 // With returns the size with one more region.
 func (s Size) With(buses, lines, ties int) Size {
