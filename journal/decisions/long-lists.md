@@ -151,12 +151,29 @@ A final round searches every pair four times, and each earlier round once, at ne
 | --- | --- |
 | Inflows are lists by port, and one product gives 32 events' angles | `lists`: looks from afar, 4.4 to 3.6. They wait for memory, so the sums were not the cost. |
 | A sweep reads its lines' rooms in its own order, and merges a breaker's ends only along its path | `worst`: about 0.5 a search, to 0.4 |
-| An agent sweeps its lines for the events that it is shown | `worst`: the slowest seal of a cold start, 5.3 s to 3.9 |
+| An agent sweeps its lines for the events that it is shown | `worst`: the slowest seal of a cold start, 5.3 s to 3.9, with the two above |
 | The trails' lengths bound a strong trip's factors on all ties | `lists`: 3.3 to 1.0 in the replicas |
 | Named contingencies have sightings; published flows are screened only for what is over | `lists`: looks from afar, 3.6 to 0.8 |
+| One range covers 16 of a branch's levels; the trails in doubt are mixed 32 at a time | not measured by themselves |
 
 **Not built:** fewer bytes in a docket. Of a brief's 32 kB in `lists`, the docket has 24: entries 8.5, shared contingencies 4.7, the starts' paths 4.8, the fleet 3.2 and what is committed 3.2.
 Nothing that we saw would spare more than 5 of those, and the whole final message has 58.
+
+## The caps
+
+One run each, of seed 1 on a busy machine. All but the drill are from `scale`, whose times are of the critical path without any line.
+
+| workload | it has | cold | calm | |
+| --- | --- | --- | --- | --- |
+| `70k+double=50+thin=10`, a drill on 16 cores | 140,000 buses | 43 s | 12 | after 9.5 s of warming up |
+| `25k`, doubled three times, `regions=800`, on 4 cores | 200,000 buses | 26 | 6.2 | |
+| `70k+giant=56+regions=40`, on 16 cores | a region of 39,000 buses and 214 ties | 23 | 2.3 | That region sends 28 MB cold, and 4 calm. |
+| `25k`, doubled twice, `giant=12+regions=200` | a region of 729 ties | 26 | 3.2 | |
+| the same with `giant=22` | 1,003 ties | 76 | 42 | Both end in a central solve. |
+| `25k`, doubled three times, `giant=19.5+regions=400` | 39,000 buses and 1,632 ties | refused | refused | Its disclosure is too dense to factor. |
+
+**A wrong guess:** that a region's buses are what must be capped. Its boundary matters more, so its ties now have a cap of 750.
+No cap was timed with every breaker open, nor were the caps on contingencies, lines and all ties.
 
 ## Answers that were judged
 
@@ -164,7 +181,11 @@ Nothing that we saw would spare more than 5 of those, and the whole final messag
 It found nothing wrong with the first three intervals of 70k in 40 regions with the whole list, but failed the first for taking 101 s on the loaded machine. It was stopped there.
 Those were before the last three sections' changes. With them, it passed the second row of the last table.
 
-One drill of 70k with the whole list was played, on a machine with a load of 130, and every interval was refused for time. That row has not been timed on quiet cores.
+With lifts, tallies and sightings, it passed a drill of `10k+giant=22+regions=40+breakers=10+named=4300+lost-units=430+storm=30`.
+
+One drill of `worst` was played, on 16 cores of a machine with a load of 70. **Its three intervals were all refused for time.** From the seventh round on, each solve took 3 to 5 s, and
+10 to 12 of processor, for 22,000 bids and 6,000 priced sums. The pool gave up the rounds after 35 s. The replicas reached 4.4 to 4.8 GB, and the process with the large agent 1.4.
+In `scale` every interval of it is saved without a central solve.
 
 ## Who checks each field
 
