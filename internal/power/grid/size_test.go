@@ -24,6 +24,7 @@ func TestOnlyAPoolThatGrowsBeyondTheSupportedSizeIsRefused(t *testing.T) {
 		{of(10, 10_000, 40_001, 10, false), Size{}, "400010 lines"},
 		{of(4000, 20, 24, 16, true), Size{}, "32000 ties"},
 		{of(4, 20_000, 30_000, 751, true), Size{}, "751 ties at one region"},
+		{of(4, 20_000, 30_000, 900, true), of(4, 19_000, 30_000, 900, true), ""},
 		{of(4000, 20, 24, 16, false), Size{}, ""},
 		{of(4, 40_001, 60_000, 10, true), Size{}, "40001 buses in one region"},
 		{of(4, 40_001, 60_000, 10, true), of(4, 40_001, 60_000, 10, false), "40001 buses in one region"},
