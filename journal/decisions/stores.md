@@ -33,3 +33,29 @@ Now an entry is held only to ranges, and all that concerns two figures is in `St
 `activsg70k-400`, with 3,000 stores that have 5% of its load, from [add_stores.py](stores/add_stores.py). A quarter of them hold half an hour, and the grid is short, so many run empty within the run.
 The aim was a warm interval at most a fifth slower.
 
+Drills on 32 cores, with agents on 10 Mbit/s. Each figure is the median of three runs, which took turns. The seed of the stores was new.
+
+| interval | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | mean of the warm ones, and its range |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no store, seconds | 5.73 | 1.91 | 1.84 | 2.57 | 1.74 | 4.80 | 2.70 | 4.80 | 2.91; 2.84 to 3.17 |
+| rounds | 11 | 3 | 3 | 2 | 2 | 4 | 2 | 4 | |
+| 3,000 stores, seconds | 5.67 | 1.96 | 2.26 | 3.38 | 2.55 | 5.14 | 2.87 | 3.78 | 3.13; 3.07 to 3.22 |
+| rounds | 11 | 3 | 4 | 4 | 4 | 5 | 3 | 4 | |
+
+**So the mean is 8% slower, but three of the seven are 23 to 47% slower.** It is the rounds that cost. Stores that run empty move prices further than the loads do, and a few of the 400 regions then lack an offer or a pair.
+
+| in `solve`, with other stores | rounds before the final one, in intervals 2 to 8 | mean |
+| --- | --- | --- |
+| no store | 2, 2, 1, 1, 3, 1, 3 | 1.86 |
+| stores, as first built | 3, 2, 4, 3, 4, 2, 3 | 3.00 |
+| **a store that has been shown is [bid again](bid-again.md), though its curve has moved** | 2, 2, 3, 3, 4, 2, 3 | 2.71 |
+| every store is always bid | 2, 2, 3, 2, and no more were run | |
+
+The last lost because it shows the exact offers of stores that no price has come near. Before the third row, the quiet drills of intervals 2 to 5 were 30% slower with stores; with it they are 26% slower, on another seed.
+
+## What was judged
+
+The outside judge passed `rts-gmlc-3-stores` in `solve` and in a drill, and 34 workloads from `scripts/make-stores`, of 5 to 2,000 buses. Ten of those were drills, with absences, refusals, undispatched regions and lost disks among them.
+
+None of those ended in a central solve until we forced one, and that found **a second wrong guess.** We had added the stores' figures to `check.OutputsAgree`. But a central solve's result is compared with one that is made from
+the disclosure, which has no energies, so every such interval was refused. Those figures are the region's word, and no check of a round reads them.
