@@ -6,6 +6,7 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -14,6 +15,7 @@ import (
 type previews struct {
 	outlines []contingency.Outline // by index, or nil once they have been used
 	networks []*signed.Equivalent  // likewise: those that the briefs were made on
+	sentTo   []pool.Party          // to which one may still be on its way
 }
 
 // previewsAfter takes an interval that is over, and the networks of its last reports.
@@ -33,7 +35,7 @@ func previewsAfter(last *interval, networks []*signed.Equivalent) previews {
 // sendPreviews is called when the reports show a network. It sends them only once in an interval.
 func (s *surveyor) sendPreviews() {
 	it, p := s.it, s.previews
-	s.previews = previews{}
+	s.previews = previews{sentTo: p.sentTo}
 	turn, witnesses := s.self.turnsAfter(s.self.leader()), len(it.roster.Replicas)-1
 	if turn == 0 || p.networks == nil {
 		return
@@ -49,7 +51,20 @@ func (s *surveyor) sendPreviews() {
 	for index := turn - 1; index < len(p.outlines); index += witnesses {
 		m := &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: p.outlines[index].Preview(sheets)}
 		if s.networks[index] != nil && len(m.Preview.Excerpts) > 0 {
-			s.out.Post(pool.Agent(it.roster.Region(index)), m)
+			s.out.Post(it.agent(index), m)
+			s.previews.sentTo = append(s.previews.sentTo, it.agent(index))
 		}
 	}
+}
+
+// withdrawPreviews clears the agents' lines for a dispatch. A preview that has yet to arrive would only
+// halve the speed of the brief, which no time limit allows for. A forecast without one ends its sending.
+func (s *surveyor) withdrawPreviews() {
+	if len(s.previews.sentTo) == 0 || !slices.ContainsFunc(s.it.roundStore.All(), func(rd *rounds.Round) bool { return rd.Header.Final }) {
+		return
+	}
+	for _, agent := range s.previews.sentTo {
+		s.out.Post(agent, &message.Forecast{Skeleton: s.skeleton.Digest()})
+	}
+	s.previews.sentTo = nil
 }

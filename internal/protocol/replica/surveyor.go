@@ -53,6 +53,7 @@ func (s *surveyor) step() {
 		}
 		s.of, s.networks, s.awaited, s.isNew = it, nil, 0, false
 	}
+	s.withdrawPreviews()
 	s.forecaster.step(it)
 	if expected := s.forecaster.take(it); expected != nil {
 		s.skeleton, s.isNew = expected, expected.Digest() != s.skeleton.Digest()
@@ -275,6 +276,8 @@ func (lib *library) change(s *message.Skeleton, rep *rounds.Report, status *mess
 		return lib.skeletons.Change(s, status.Skeletons...)
 	case rep.Skeleton == s.Digest():
 		return nil
+	case status.Committed+1 != lib.it.number: // the agent has since let go of all that it held then, but the one in its report
+		return lib.skeletons.Change(s, rep.Skeleton)
 	}
 	return lib.skeletons.Change(s, slices.Concat([]pool.Hash{rep.Skeleton}, status.Skeletons)...)
 }
