@@ -28,6 +28,11 @@ The first five were timed together, on top of `5cc44415`, against that commit. T
 **The work has moved, and has not gone.** Before its first opening `switching` now takes 4.7 to 5.3 s and 210 MB, `brief` 1 s and 43 MB, and `forty` 2 to 5 s and 27 MB.
 So a whole run is no shorter, and takes 7% more processor time. A real pool has minutes to spare then. A drill waits for at most one, and prints what it took. It now enrols stand-ins, as a real pool does.
 
+**What we got wrong.** A preview first stayed on its way after the dispatch had left. On a line of 1 Mbit/s it then halved the brief's speed, and three long tests left a region out. It is now withdrawn.
+A drill also showed a change being built on a skeleton that the agent had let go, since its last status was of the interval before. Such a status no longer counts.
+
+Drills of `brief` and `narrow` with all these changes pass the outside judge. On a busy machine `forty` on seed 731906 saves its first interval in 20 s, with no central solve.
+
 ## Why held stand-ins
 
 One rule covers a founding, a new model, a restart, an empty disk and an upgrade, since the pool must already be able to hold any region in each of those. No enrolment or signed byte changes.
@@ -70,6 +75,7 @@ Without the mesh, 269 offers filled the report, and the region could never add t
 - In `forty` the largest region's six ADMM reports take 2.6 s of its line.
 - After a switching the leader's first solve takes 1.5 to 2.8 s at 70,000 buses. That is mathematics, and no longer bytes.
 - A mesh still travels only if its buses times its boundary buses are at most 2²³. A region of 40,000 buses with over 209 of those would meet the same trouble.
+- On a busy machine a witness may find the leader silent during the warm-up, as it could before during the surveys. The heartbeats had arrived, but waited up to 3 s for the loop while 400 agents started.
 - A region does not yet study its own planned outage in the idle time, unless it has just started or has a new model.
 
 ## What a liar might try
