@@ -15,6 +15,18 @@ func (in *receiver) onEquivalent(from pool.Party, e *signed.Equivalent) error {
 	return nil
 }
 
+func (in *receiver) onSwitching(from pool.Party, m *message.Switching) error {
+	base := in.topologies.Base(from.ID, m.Base, in.clock.Running)
+	if base == nil {
+		return nil
+	}
+	e, err := m.On(in.self.pool(), base)
+	if err != nil {
+		return err
+	}
+	return in.onEquivalent(from, e)
+}
+
 func (in *receiver) onLines(from pool.Party, lines *signed.Lines) error {
 	if err := lines.Verify(); err != nil {
 		return err

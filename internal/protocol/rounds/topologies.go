@@ -34,6 +34,8 @@ type slot struct {
 	report *signed.Report // its newest, if that cannot be read yet
 	wanted pool.Hash
 	ask    timer.Backoff
+
+	switched timer.Timer // see Base
 }
 
 // NewTopologies starts from those that a replica has stored.
@@ -103,6 +105,15 @@ func (ts *Topologies) Find(region int, equivalent pool.Hash) (t signed.Topology)
 		}
 	}
 	return t
+}
+
+// Base returns an equivalent of a region to which its agent has sent a difference, or nil. A few bytes can stand for
+// a large one, so an agent has that done only so often. An honest one sends a difference for each interval at most.
+func (ts *Topologies) Base(region int, digest pool.Hash, now time.Duration) *signed.Equivalent {
+	if !ts.slot(pool.Agent(region), region).switched.Due(now, limits.Retry) {
+		return nil
+	}
+	return ts.Find(region, digest).Equivalent
 }
 
 // For returns the topology of a report whose signature is good, and whether that is
