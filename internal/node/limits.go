@@ -22,8 +22,9 @@ const (
 	largestRation = 0.25
 	rationBurst   = 500 * time.Millisecond
 	spareRest     = 3
-	// prepareWait is how long a link waits for a core on which to check a report. All regions' reports come at once.
-	prepareWait = 25 * time.Millisecond
+	// prepareWait is how long a link waits for a core on which to check a report. All regions' reports come at once, and
+	// whatever gives up falls to the loop's one core. It is under half of the delay that costs an agent nothing.
+	prepareWait = 500 * time.Millisecond
 	// linger lets a party whose key was retired receive the amendment that says so.
 	linger      = 100 * time.Millisecond
 	idleTimeout = 5 * time.Second
