@@ -20,7 +20,7 @@ import (
 // the report passed on after all says so, and the agent withdraws that copy. Otherwise
 // the copies would delay the next report, and be asked for again in every round.
 
-// LargeReport reports whether a region's report of this size is passed on. One that is
+// LargeReport reports whether a region's report of this size is large on the slowest line. One that is
 // larger than its territory explains is not, and earns no time either. So a small
 // region cannot claim a large one's allowance, or fill the replicas' links.
 func LargeReport(r *pool.Roster, region, bytes int) bool {
@@ -29,6 +29,12 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 	}
 	t := &r.Member(pool.Agent(region)).Territory
 	return bytes <= reportBytes(extentOf(t))
+}
+
+// PassedOn reports whether a region's report goes only to the leader, given the rate that its agent states, or 0. A quicker line
+// carries the copies of a larger report in the same time. The replicas' lines are then spared, which all regions share.
+func PassedOn(r *pool.Roster, region, bytes, lineMbitS int) bool {
+	return LargeReport(r, region, bytes) && Large(r, bytes*SlowestLinkMbitS/max(lineMbitS, SlowestLinkMbitS))
 }
 
 func extentOf(t *pool.Territory) pool.Extent {

@@ -56,6 +56,7 @@ type AgentStatus struct {
 	AgeMs       int64     // since it opened that interval, by its running time: a leap of its clock must not age the interval
 	Report      pool.Hash // its newest report
 	ReportBytes int       // the size of that: see limits.Large
+	LineMbitS   int       // the rate of its line, or 0 if it is not told: see limits.PassedOn
 	Acted       uint64    // it acts only on later rounds than this
 
 	// Withdraws ends the sending of the last report, which the replica has got another
@@ -156,6 +157,7 @@ func (s *AgentStatus) Code(c *wire.Coder) {
 	wire.Uint(c, &s.AgeMs)
 	s.Report.Code(c)
 	wire.Uint(c, &s.ReportBytes)
+	wire.Uint(c, &s.LineMbitS)
 	wire.Uint(c, &s.Acted)
 	c.Bool(&s.Withdraws)
 	c.Flags(&s.LacksStarts, &s.Preparing)

@@ -24,8 +24,8 @@ type passed struct {
 // need not be readable yet: its lines may take seconds, and meanwhile the peers would
 // ask the agent for copies. It goes on as it was sent, which may be abridged.
 func (in *receiver) passOnReport(m, sent *signed.Report) {
-	it, bytes := in.it, m.Cost().Bytes
-	if !limits.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
+	it := in.it
+	if !in.passesOn(m) || it.reports.Find(m.Digest()) != nil {
 		return
 	}
 	p := in.passed[m.Region]
@@ -39,6 +39,12 @@ func (in *receiver) passOnReport(m, sent *signed.Report) {
 	}
 	in.passed[m.Region] = p
 	in.peers.send(&signed.Objects{Reports: []*signed.Report{sent}})
+}
+
+// passesOn reports whether a report's agent sends it to only one replica. An agent that misstates its line is like one that
+// sends a small report to only one: the others borrow it once a round names it.
+func (in *receiver) passesOn(m *signed.Report) bool {
+	return limits.PassedOn(in.it.roster, m.Region, m.Cost().Bytes, in.link(m.Region).agentStatus.LineMbitS)
 }
 
 // restore makes a report whole. It returns nil if it cannot, and then asks the agent for the
