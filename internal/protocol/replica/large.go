@@ -25,7 +25,7 @@ type passed struct {
 // ask the agent for copies. It goes on as it was sent, which may be abridged.
 func (in *receiver) passOnReport(m, sent *signed.Report) {
 	it := in.it
-	if !in.passesOn(m) || it.reports.Find(m.Digest()) != nil {
+	if !in.link(m.Region).passesOn(it.roster, m) || it.reports.Find(m.Digest()) != nil {
 		return
 	}
 	p := in.passed[m.Region]
@@ -43,8 +43,8 @@ func (in *receiver) passOnReport(m, sent *signed.Report) {
 
 // passesOn reports whether a report's agent sends it to only one replica. An agent that misstates its line is like one that
 // sends a small report to only one: the others borrow it once a round names it.
-func (in *receiver) passesOn(m *signed.Report) bool {
-	return limits.PassedOn(in.it.roster, m.Region, m.Cost().Bytes, in.link(m.Region).agentStatus.LineMbitS)
+func (l *link) passesOn(r *pool.Roster, m *signed.Report) bool {
+	return limits.PassedOn(r, m.Region, m.Cost().Bytes, l.agentStatus.LineMbitS)
 }
 
 // restore makes a report whole. It returns nil if it cannot, and then asks the agent for the

@@ -77,13 +77,21 @@ func (g *gossip) onGetAnswers(p *peer, lack *message.GetAnswers) {
 func (g *gossip) relayReports(p *peer, round uint64, indices []int) {
 	m := signed.Lent()
 	for _, index := range indices {
-		if rep := g.it.reports.Newest(index); rep != nil && rep.Round >= round {
+		if rep := g.it.reports.Newest(index); rep != nil && rep.Round >= round && g.worthRelaying(rep) {
 			m.Reports = append(m.Reports, rep.Report)
 		}
 	}
 	if len(m.Reports) > 0 {
 		g.lendTo(p, m)
 	}
+}
+
+// worthRelaying is false for a large report that its agent has only just sent to every replica. The leader's own copy is
+// most likely queued on its line, and more copies would lengthen that queue.
+func (g *gossip) worthRelaying(rep *rounds.Report) bool {
+	sentToAll := !g.link(rep.Region).passesOn(g.it.roster, rep.Report)
+	queued := sentToAll && limits.LargeReport(g.it.roster, rep.Region, rep.Cost().Bytes)
+	return !queued || g.clock.Since(rep.Arrived) >= limits.LongGrace
 }
 
 func (g *gossip) relayShares(p *peer, rd *rounds.Round, indices []int) {
