@@ -63,3 +63,5 @@ No rule prefers that leader, since a liar could claim to be near.
   On an agent's own link a neighbour can move only a few figures at the boundary. [Later, all but an agent's own reports went unpacked.](../bugs/consensus/rivals-bytes-packed-together.md)
 
 **Our wrong guess** was that [deflate saves only 11%](loss.md). That was of one copy by itself. The gain is in what the link carried before.
+
+A link now keeps [each region's last frame of each kind](only-what-changed.md), in place of the last 32 kB.
