@@ -146,18 +146,6 @@ func Remember(b *Brief) *Memory {
 // Brief is the one that was opened.
 func (a *Audit) Brief() *Brief { return a.brief }
 
-// Shelve lets go of the skeleton's columns, which are most of an auditor's patch and little of the work. Only Copy may then be called.
-func (p *Patch) Shelve() {
-	p.skeleton.columns.Put(p.x)
-	p.x = nil
-}
-
-// Copy returns a shelved patch for one audit to have to itself.
-func (p Patch) Copy() *Patch {
-	p.x = p.skeleton.ownColumns(p.regionIndex)
-	return &p
-}
-
 // Code implements wire.Value.
 func (l *Length) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Index)

@@ -23,7 +23,7 @@ type Absentee struct {
 	mu      sync.Mutex
 	open    *model.StandIn
 	measure contingency.PatchStep
-	patch   *contingency.Patch
+	patch   *contingency.Shelved
 	err     error
 }
 
@@ -45,8 +45,11 @@ func (x *Absentee) Study(budget *contingency.Budget) (over bool) {
 		}
 		x.open, x.err = OpenStandIn(x.roster, x.region, &x.standIn)
 	}
-	if x.skeleton == nil || x.err != nil || x.patch != nil {
+	if x.skeleton == nil || x.err != nil {
 		return true
+	}
+	if x.patch != nil {
+		return x.patch.Survey(budget)
 	}
 	if x.measure == nil {
 		x.measure, x.err = check.PatchSteps(x.open, x.skeleton, x.roster.Settings.Market.Contingencies, x.open.View(true))
@@ -54,12 +57,12 @@ func (x *Absentee) Study(budget *contingency.Budget) (over bool) {
 			return true
 		}
 	}
-	x.patch = x.measure(budget)
-	if x.patch == nil {
+	patch := x.measure(budget)
+	if patch == nil {
 		return false
 	}
-	x.patch.Shelve()
-	return true
+	x.patch = patch.Shelve()
+	return x.patch.Survey(budget)
 }
 
 // studyNetwork reports whether little is left of the work of opening the stand-in.
@@ -79,5 +82,5 @@ func (x *Absentee) OpenBrief(v Neighbourhood, head *Head, skeleton pool.Hash, b 
 	}
 	own := &v[x.region].Boundary
 	s := interior.Rescheduled(x.open, own.Ruling).Cut(own.Cuts) // which changes no line, and so not the patch
-	return v.OpenBrief(x.roster, head, x.region, s, skeleton, x.patch.Copy(), b)
+	return v.OpenBrief(x.roster, head, x.region, s, skeleton, x.patch.Patch(), b)
 }
