@@ -218,7 +218,7 @@ million tries at most. No agent checks more than 14 regions, in a pool of any si
 **We guessed wrong** that the stand-ins were the bulk of an audit. They were 1.0 kB of 6.7, and most of the rest showed that figures belong to the digest. We also had every agent draw at least one region, which sent a lone absent
 region of 900 buses to all 400 agents, and took 134 MB. And we opened the ties of a region that had left no stand-in, which dispatched another grid. In format 4 each member enrols one.
 
-Entries: [stand-in](decisions/stand-in.md), [audits](decisions/audits.md), [curtailment](decisions/curtailment.md), [split-of-a-curtailment](decisions/split-of-a-curtailment.md), [enrolled-stand-ins](decisions/enrolled-stand-ins.md).
+Entries: [stand-in](decisions/stand-in.md), [audits](decisions/audits.md), [short-audits](decisions/short-audits.md), [curtailment](decisions/curtailment.md), [split-of-a-curtailment](decisions/split-of-a-curtailment.md), [enrolled-stand-ins](decisions/enrolled-stand-ins.md).
 
 ## 11. A few time limits, which add up
 
