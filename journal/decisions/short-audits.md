@@ -49,7 +49,7 @@ These are from 32 quiet cores, on a new seed, with `b8f6d278` and these changes 
 
 The agents of one process share what they have measured, so a drill with ten in each does a tenth of that work between intervals. Each agent is still sent all its own bytes.
 
-With 13 of 40 regions lost, among them that of 15,500 buses, these are single runs on a busy machine. The audits took 108 to 124 MB with the reading, and then 12 MB in an interval.
+With 13 of 40 regions lost, among them that of 15,500 buses, these are single runs on a busy machine. The audits took 125 MB with the reading, and then 12 MB in an interval.
 Keeping the survey of the large region's own outages cut the time from copies to seals from 6.1 s to 3.3, by itself.
 
 ## What lost
@@ -76,6 +76,7 @@ An interval of the absence is 5.3 s, where we aimed at 4.5. Its copies leave at 
 - The reading needs 40 s of idle lines. With less, it goes on after the next interval.
 - Any switching changes the skeleton, so the audits of that interval measure their regions again.
 - As the site is lost, nothing is held. Lines could be read during the patience, which would show every agent each silent region's surroundings.
-- The parts of named contingencies are kept for each region, but are not shared within a draw.
+- With 10,000 named contingencies and 1,000 lost units at 25,000 buses, a reply was about 43 kB as the site was lost, and still 30 after. We have not counted what those are.
+  Parts are kept for each region, but are not shared within a draw. Nor are the fleet's angles, or the starts of the named lists.
 - An auditor opens a stand-in once more for each dispatch, and checks a region of 15,500 buses in 2.8 s on a busy machine.
 - A pool with just a quorum begins the patience afresh whenever one agent is silent for 2 s. Overloaded auditors cost the next interval 2.3 s that way, when it opened at once.
