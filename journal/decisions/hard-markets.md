@@ -59,7 +59,7 @@ A breaker counts as a very short line in the fronts, and the misfits are measure
 
 ## Two changes that are not in
 
-[The patch](hard-markets/unfinished.patch) has both. Only the auction's own tests have run on it. Both were measured only by replaying saved rounds, and neither has a test that fails without it.
+Commit `515aba9e` has both as `hard-markets/unfinished.patch`, and [large-clearings](large-clearings.md) has replaced them. Only the auction's own tests have run on it. Both were measured only by replaying saved rounds, and neither has a test that fails without it.
 
 | change | markets | before | after |
 | --- | --- | --- | --- |

@@ -7,7 +7,8 @@
 //     solves it (activeset.go, dual.go).
 //   - With bids, or sums of flows, it is only piecewise quadratic. An auction solves it by Newton's method
 //     (auction.go, newton.go). Small islands are cleared apart (island.go). If Newton's steps would cost more, an
-//     interior-point method first finds roughly where the same market clears (barrier.go).
+//     interior-point method first finds all but exactly where the same market clears (barrier.go).
+//     A large market's later rounds start from what the last one took (memory.go).
 //
 // Nothing here is trusted, and an auditor can skip it. A solve that goes wrong or runs out of work returns a point
 // that fails package check, which the leader runs before it issues an update, and every witness runs again. What this
