@@ -239,10 +239,13 @@ func (s *surveyor) change(index int) *rounds.Change {
 }
 
 // study lends an idle solver to a large network that is new: once for its factors, and then after each round until it has screened
-// one. A witness would otherwise do all that when the pool is waiting for it. A leader does it in its solves, unless it has to wait.
+// one. A witness would otherwise do all that when the pool is waiting for it. A replica that solves the rounds does it in those, unless it has to wait.
 func (s *surveyor) study() {
 	it := s.it
-	if s.of != it || s.networks == nil || s.ready == s.skeleton.Digest() || s.worker.busy || s.self.leads() && !it.surveying {
+	if s.of != it || s.networks == nil || s.ready == s.skeleton.Digest() || s.worker.busy {
+		return
+	}
+	if (s.self.leads() || s.self.solvesBeside()) && !it.surveying {
 		return
 	}
 	last := it.roundStore.Certified()
