@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -43,7 +44,24 @@ func TestALastingLeapOfEveryClockUsesUpNoFuture(t *testing.T) {
 func TestAPoolThatStartsOnClocksThatAreBehindGoesOnOnceTheyAreRight(t *testing.T) {
 	longtest.Medium(t)
 	t.Parallel()
-	p := newHandPool(t, 4)
+	startsOnClocksThatAreBehind(t, newHandPool(t, 4))
+}
+
+// In about one run of ten, the agents that started behind do not follow the correction.
+func TestClocksThatStartBehindAreFollowedWhateverTheOrderOfMessages(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if openbug.Expect(t, `is not saved, though every clock has been right for five periods`) {
+		return
+	}
+	for seed := uint64(1); seed <= 100 && !t.Failed(); seed++ {
+		p := newHandPool(t, 4)
+		p.rng = rand.New(rand.NewPCG(seed, 0))
+		startsOnClocksThatAreBehind(t, p)
+	}
+}
+
+func startsOnClocksThatAreBehind(t *testing.T, p handPool) {
 	p.reach(1, p.nodes...)
 	p.unjudged = true
 	const outage = time.Hour
