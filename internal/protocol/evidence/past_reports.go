@@ -3,6 +3,7 @@ package evidence
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -23,27 +24,43 @@ type pastReport struct {
 	encoded         []byte
 }
 
-// Keep takes a region's verified reports as their interval ends, oldest first.
-func (past PastReports) Keep(r *pool.Roster, reports []*signed.Report) {
+// Keep takes regions' verified reports as their interval ends: a list for each, oldest first. The outcome's readers
+// wait for this, so the lists are encoded side by side.
+func (past PastReports) Keep(r *pool.Roster, held ...[]*signed.Report) {
+	kept := parallel.Map(len(held), func(i int) Series { return newest(held[i], roomOf(r)) })
+	for i, series := range kept {
+		for _, rep := range series {
+			past.add(r, held[i][0].Region, rep)
+		}
+	}
+}
+
+// newest encodes the last of some reports, until they fill so many bytes.
+func newest(reports []*signed.Report, room int) (kept Series) {
 	first := len(reports)
-	for bytes := 0; first > 0 && bytes < roomOf(r); bytes += reports[first].Cost().Bytes {
+	for bytes := 0; first > 0 && bytes < room; bytes += reports[first].Cost().Bytes {
 		first--
 	}
 	for _, rep := range reports[first:] {
-		past.add(r, rep)
+		kept = append(kept, encode(rep))
 	}
+	return kept
+}
+
+func encode(rep *signed.Report) pastReport {
+	return pastReport{rep.Interval, rep.Round, rep.Digest(), wire.Encode(rep)}
 }
 
 func roomOf(r *pool.Roster) (bytes int) { return limits.PastReportBytes / len(r.Agents) }
 
 // add lets the oldest intervals' reports go, so that no replay of old ones displaces the newer. The newest always stays.
-func (past PastReports) add(r *pool.Roster, rep *signed.Report) {
-	kept := past[rep.Region]
+func (past PastReports) add(r *pool.Roster, region int, rep pastReport) {
+	kept := past[region]
 	at := len(kept)
-	for at > 0 && kept[at-1].interval > rep.Interval {
+	for at > 0 && kept[at-1].interval > rep.interval {
 		at--
 	}
-	kept = slices.Insert(kept, at, pastReport{rep.Interval, rep.Round, rep.Digest(), wire.Encode(rep)})
+	kept = slices.Insert(kept, at, rep)
 	first := len(kept) - 1
 	for bytes := len(kept[first].encoded); first > 0; first-- {
 		bytes += len(kept[first-1].encoded)
@@ -51,7 +68,7 @@ func (past PastReports) add(r *pool.Roster, rep *signed.Report) {
 			break
 		}
 	}
-	past[rep.Region] = slices.Delete(kept, 0, first)
+	past[region] = slices.Delete(kept, 0, first)
 }
 
 // Compare returns a proof if a verified report that has come late contradicts another. If not, it keeps the report.
@@ -71,7 +88,7 @@ func (past PastReports) Compare(r *pool.Roster, rep *signed.Report) *signed.Proo
 		}
 	}
 	if len(rivals) < limits.MaxIncarnations { // or each report could have the replica decode all that it keeps
-		past.add(r, rep)
+		past.add(r, rep.Region, encode(rep))
 	}
 	return nil
 }
