@@ -47,6 +47,11 @@ At 10,000 buses the check was never on the critical path, and the gain is only t
 | Solving on a second solver, in a race with the check. | Twice the memory, and the first would be cold for the dispatch. |
 | [Two rounds in flight](beside/two-rounds-in-flight.patch), against `e9d505af`. | It takes 150 rounds from 23 s to 14. But it speeds only the rounds after convergence, which do no work. |
 
+## The loop
+
+A profile of `shortage` showed each replica encoding the interval's last reports, for late comparison, between the commit and its readers. The traces of `switching` have 40 ms on the loop there.
+That is now done on all cores. It has not been timed by itself.
+
 ## What stands in the way
 
 A calm interval of `brief` with one update takes 0.69 s. Distance is 0.21 of that, the dispatch's copies 0.15, other lines 0.11, and the solve and the dispatch 0.07.

@@ -56,6 +56,19 @@ At `abbab01a`, which has the next leader solve too and a quicker solver, one run
 | `congestion`, as the ratings fall | five changes of leader, a central solve, refused | no change, no central solve, saved in 35.6 s |
 | `forty`, cold | four changes in 31 s, a central solve, refused | one, at 29 s. It used up all its steps of bids, and so still had a central solve, and was refused. |
 
+With the larger mesh of `4bcf5664`, both rows then ran with no change of leader and no central solve. `forty` took 23.5 s cold, and `congestion` 22.9 s as the ratings fell. That is one run of each, on the same seed.
+
+## Agents that all wait for their disks
+
+Seven simulated agents whose syncs take 4.5 s had one left out in 18 of 44 runs at `515aba9e`, and now in 2 of 44. In one of those, a leader that heard no quorum resigned, and the second change of turn cost one agent an extra sync.
+
+| rule | runs with a region left out |
+| --- | --- |
+| A leader does not blame itself while no peer reaches a quorum either. | 3 of 40. Kept, since it ends that needless change, but the rate is no better. |
+| That also spares the first leader, by the peers' word alone. | 14 of 60. We did not find out why. |
+
+So `TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved` still depends on its seed. An agent that is twice out of step with the rest has used up its allowance.
+
 ## The sum
 
 At 70,000 buses under N-1 the default deadline was 159 s. A share was a sixth of that, and the sum holds three: one before the pool hurries, one after, and one for a witness that restarts.
