@@ -37,7 +37,7 @@ Each row's gain is its own.
 | The same, for its lines after a switching | 424 kB | 1 kB |
 | **Flows travel rough, or as what the stand-in leaves over:** [`flows.go`](../../internal/power/model/flows.go). The same interval | 0.94 MB; 0.87 s | 0.48 MB; 0.41 s |
 | **Slopes that only lead to bids keep four bytes.** Its cold start, in one process, unpacked | 11.0 MB | 8.1 MB |
-| **A new equivalent goes as its difference** from the last, as surveys do | whole | about a fifth, by [their measure](cold-start.md) |
+| **A new equivalent goes as its difference** from the last, as surveys do | whole | not measured by itself; about a fifth in a survey |
 | **The dispatch's copies are shared evenly, and sent once.** Among 400, from the leader and the busiest witness | 6.3 to 10.2 and 2.3 MB | 3.7 and 3.6 MB |
 | **An agent whose line is quick enough sends to every replica.** The whole market: reports that the leader passes on | 10 to 12 MB | none |
 | **A report waits for a core,** for 500 ms and not 25. With the row above: the replicas' loops on the path | 0.8 to 3.0 s | 0.2 to 0.4 s |
@@ -59,6 +59,29 @@ A window of the last few megabytes would have been simpler. But an opening is li
 
 Replicas screen a note against 1e-11 MW, but only when every region has converged on a round that may be the last. Any other note only tells the leader which pairs to hold, so 1/64 MW will do, and its take-back is never read.
 The answer to such a round has a stand-in, from which each replica works out those flows anyway, to about 1e-12. It signs only the rest, in steps of 4e-15 MW. That takes one or two bytes a line in place of sixteen.
+
+## Timed
+
+    hard.py 70k+giant=22+regions=40+switch=10+thin=10 W --seed 90217 --intervals 4
+    tieline drill W --out R --trace
+
+The seed was new, and the machine had 32 AMD EPYC cores and nothing else to do. "Without" is the same tree with these changes reverted. The two took turns, three times each. No answer was judged.
+
+| | cold | calm, 3 rounds | calm, 2 rounds | ten switchings |
+| --- | --- | --- | --- | --- |
+| seconds without | 14.83, 13.79, 13.93 | 3.84, 3.94, 3.87 | 2.67, 2.69, 2.65 | 7.17, 6.82, 6.71 |
+| seconds with | 11.27, 10.88, 10.76 | 2.74, 2.52, 2.51 | 1.90, 1.83, 1.81 | 5.43, 5.35, 5.36 |
+| the limit | 9 | 2.5 | 2.5 | 3.5 |
+
+| medians, without and with | cold | calm | ten switchings |
+| --- | --- | --- | --- |
+| lines from agents, s | 4.76; 2.34 | 1.36; 0.42 | 2.21; 0.67 |
+| lines between replicas, s | 0.60; 0.24 | 0.21; 0.04 | 0.17; 0.05 |
+| agents, s | 1.07; 1.20 | 0.32; 0.38 | 0.76; 0.77 |
+| out of the leader, MB | 78; 22 | 23.5; 4.5 | 30.6; 6.2 |
+| out of the large region, MB | 5.5; 3.0 | 1.57; 0.64 | 2.53; 0.91 |
+
+The rounds were as many. The large region computes a little longer, and the whole run takes 7% less processor time.
 
 ## What a liar can do
 
@@ -85,6 +108,6 @@ The answer to such a round has a stand-in, from which each replica works out tho
 
 ## What stands in the way
 
-- The large region computes for 0.2 to 0.4 s in each round. Its profile is flat: no part is over a quarter, and we changed none.
+- The large region computes for 0.4 s of a calm interval, and 0.8 s after a switching. Its profile is flat: no part is over a quarter, and we changed none.
 - A copy of over 131 kB still comes from the leader. After ten switchings that is most of 10 MB among forty regions, and one reader's 0.8 MB takes 0.6 s of its own line.
 - A copy among 400 regions is 30 to 45 kB, and two thirds of it the neighbours' boundary values.
