@@ -37,7 +37,7 @@ Each row's gain is its own.
 | The same, for its lines after a switching | 424 kB | 1 kB |
 | **Flows travel rough, or as what the stand-in leaves over:** [`flows.go`](../../internal/power/model/flows.go). The same interval | 0.94 MB; 0.87 s | 0.48 MB; 0.41 s |
 | **Slopes that only lead to bids keep four bytes.** Its cold start, in one process, unpacked | 11.0 MB | 8.1 MB |
-| **A new equivalent goes as its difference** from the last, as surveys do | whole | not measured by itself; about a fifth in a survey |
+| **A new equivalent goes as its difference** from the last, as surveys do. The three copies, packed | 0.31 MB | 0.09 MB |
 | **The dispatch's copies are shared evenly, and sent once.** Among 400, from the leader and the busiest witness | 6.3 to 10.2 and 2.3 MB | 3.7 and 3.6 MB |
 | **An agent whose line is quick enough sends to every replica.** The whole market: reports that the leader passes on | 10 to 12 MB | none |
 | **A report waits for a core,** for 500 ms and not 25. With the row above: the replicas' loops on the path | 0.8 to 3.0 s | 0.2 to 0.4 s |
@@ -104,6 +104,7 @@ The rounds were as many. The large region computes a little longer, and the whol
 
 - We expected the mesh and the offers to be the bulk. Ratings were more, sent four times an interval, and flows were most of what was new.
 - We took the leader's repeated copies for one rule's doing. It also answered every nudge of an agent whose copy it had left to a witness.
+- The lab's impostor copies a report by encoding it, and so lost its flows. Its lies under N-1 were then turned away before the checks that they were meant to reach. Only one test noticed.
 - Once witnesses had their own copies of large reports, they relayed those to a leader whose line was merely full. They now wait 300 ms with a large one.
 
 ## What stands in the way

@@ -241,10 +241,14 @@ func TestTheUplinkPaysForPackedBytesAndTheReadLimitForUnpacked(t *testing.T) {
 		})
 		return d
 	}
-	if d := took(func() Limits { return Limits{PackedInBytes: roomy, PackedOutBytes: roomy, Pack: true, Uplink: gate.NewUplink(0.4)} }); d < time.Second || d > 2*time.Second {
+	if d := took(func() Limits {
+		return Limits{PackedInBytes: roomy, PackedOutBytes: roomy, Pack: true, Uplink: gate.NewUplink(0.4)}
+	}); d < time.Second || d > 2*time.Second {
 		t.Errorf("about 75 kB took %v at 50 kB/s", d)
 	}
-	if d := took(func() Limits { return Limits{PackedInBytes: roomy, PackedOutBytes: roomy, Pack: true, ReadBytesPerSecond: 50_000} }); d < 10*time.Second-burst {
+	if d := took(func() Limits {
+		return Limits{PackedInBytes: roomy, PackedOutBytes: roomy, Pack: true, ReadBytesPerSecond: 50_000}
+	}); d < 10*time.Second-burst {
 		t.Errorf("500 kB were read in %v at 50 kB/s", d)
 	}
 }
