@@ -56,7 +56,7 @@ func TestAStockTakesNothingThatItsDispatchDoesNotCommitTo(t *testing.T) {
 		"no brief":          func(b **Brief, _ []int) { *b = nil },
 		"another flow":      func(b **Brief, _ []int) { (*b).Excerpts[0].Outages[0].FlowMW++ },
 		"another root":      func(b **Brief, _ []int) { (*b).Excerpts[0].Rest.Hash[0]++; (*b).Root = merkle.Hash{} },
-		"no such list":      func(b **Brief, _ []int) { (*b).Excerpts[0].Index = 4 },
+		"no such list":      func(b **Brief, leftOut []int) { (*b).Excerpts[0].Index, leftOut[0] = 4, 0 },
 		"more than is held": func(_ **Brief, leftOut []int) { leftOut[0] = 6 },
 		"one list twice": func(b **Brief, leftOut []int) {
 			(*b).Excerpts[0].Outages, (*b).Excerpts[0].Rest = nil, brief(5).Excerpts[0].Rest
@@ -68,6 +68,17 @@ func TestAStockTakesNothingThatItsDispatchDoesNotCommitTo(t *testing.T) {
 		spoil(&short, leftOut)
 		if _, err := stock.Complete(short, leftOut); err == nil || !slices.Equal(stock.Lengths(), []Length{{0, 5}}) {
 			t.Errorf("with %s the error is %v, and the stock has %v", name, err, stock.Lengths())
+		}
+	}
+}
+
+func TestAStockLeavesAMissingOrAStrayDocketToTheOpening(t *testing.T) {
+	with := briefsOfOneDispatch(4)(5)
+	without := new(*with)
+	without.Docket = nil
+	for _, c := range [][2]*Brief{{with, without}, {without, with}} {
+		if got, err := NewStock(c[0]).Complete(c[1], nil); err != nil || got.Docket != c[1].Docket {
+			t.Errorf("the docket has changed, with error %v", err)
 		}
 	}
 }

@@ -9,10 +9,13 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 var lostSite = []int{3, 6, 9, 12, 15, 18, 21, 24}
@@ -222,5 +225,40 @@ func TestAgentsOfOneProcessShareAnAbsentee(t *testing.T) {
 	}
 	if wg.Wait(); all[0] != all[1] || all[0] != all[2] {
 		t.Error("each has its own")
+	}
+}
+
+func secureWithout3(t *testing.T) *bench {
+	b := readySecure(t, pooltest.NewSecure())
+	b.commit(b.run.Save())
+	b.open(3)
+	return b.close()
+}
+
+func TestABriefThatItsStockCannotFaultMustStillOpen(t *testing.T) {
+	b := secureWithout3(t)
+	b.send(1, b.final())
+	q := sent[dispatch.AuditRequest](b)
+	bad := b.run.AuditReply(b.last, q)
+	bad.Brief.Grades = nil
+	if b.seals(bad) || !b.seals(b.run.AuditReply(b.last, q)) {
+		t.Errorf("the agent sealed on the bad copy, or not on the good one: %v", b.events)
+	}
+}
+
+func TestARightBriefDoesNotExcuseAWrongPrice(t *testing.T) {
+	b := secureWithout3(t)
+	if b.seals(b.final(func(rd *signed.Round) { rd.Draft.Boundaries[2].Prices[0]++ })) || !b.says("at absent region 3") {
+		t.Errorf("the agent did not decline: %v", b.events)
+	}
+}
+
+// An amendment can change a stand-in while its region is away.
+func TestAStandInThatIsKeptGivesWayToTheOneThatTheDispatchNames(t *testing.T) {
+	b := secureWithout3(t)
+	old := dispatch.NewAbsentee(b.pool.Current(), 3, pool.Hash{1}, model.EmptyStandIn(3).Frozen, nil)
+	b.absentees.byRegion[3] = &absentee{Absentee: old, memory: new(contingency.Memory), read: true}
+	if !b.seals(b.final()) {
+		t.Errorf("the agent did not seal: %v", b.events)
 	}
 }
