@@ -47,8 +47,8 @@ This is `515aba9e` without and with these changes alone, on eight quiet cores, t
 | the bare grid, calm | 2 | 0.4 to 0.8 → 0.4 to 0.5 | the same |
 | the bare grid, cold | 10 | 2.8 to 5.3 → 3.2 to 3.4 | the same |
 
-So a round of congestion is still five times its floor, and the bare grid's cold start may be a tenth slower. The shortage's cost differs by $1.42 in $465 million an hour. We take that for the
-take-back, whose cuts follow a point's last digits, but did not trace it.
+So a round of congestion is still five times its floor, and the bare grid's cold start may be a tenth slower. The shortage's cost differs by $1.42 in $465 million an hour. That led to
+[an older bug in the take-back](../bugs/market/cut-take-back-follows-the-start.md).
 
 Fourteen more days at 10,000 and 25,000 buses mixed storms, splits, lower ratings, shortages and thousands of tied offers, most with the whole market. None ended in a central solve, in one process with a replica's limits on work.
 The last four had all the changes, and the outside judge passed their 20 intervals. `bench/leak` has the same figures as before on `goc10000-400` and its congested twin.
