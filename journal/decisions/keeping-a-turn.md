@@ -28,6 +28,9 @@ We had guessed that a new leader starts from cold multipliers. It does not: a wi
 Nothing is given back that would carry the share to within 2 s of the end of the rounds. So the sum, which begins at that end, is as it was.
 
 A liar can still draw out each step by about the witness's own longest round, and by what it can make an agent wait: 0.26 s, or about a second if it keeps a large report to itself. In a quick pool that is next to nothing.
+Where one round is far longer than the rest, as a cold one is, that can take it to within 2 s of the end of the rounds. Its successor then has only those 2 s, and not what [the table](#the-sum) gives.
+
+The wait counts only beyond the slack. At first all of it did, and [a liar made slack](../reviews/attack-turns-and-audits.md) by sending its rounds to some agents late.
 
 ## The other five
 

@@ -90,3 +90,46 @@ func TestALeaderThatDrawsOutQuickRoundsEarnsNoTime(t *testing.T) {
 		}
 	})
 }
+
+// The liar sends each round to some agents late, which makes slack, and to one not at all. The witnesses then wait out the slack
+// before they help that one. Its core is shown the answers only once all are in, so each of its rounds takes a step.
+func TestALeaderThatMakesSlackEarnsNoTimeByIt(t *testing.T) {
+	const prompt, starved = 4, 10
+	staggers := treachery("staggers its rounds", pool.ReplicaRole, func(t traitor) plot {
+		answers := map[uint64]map[int]packet{}
+		gather := func(p packet, rep *signed.Report) (all []packet) {
+			if answers[rep.Round] == nil {
+				answers[rep.Round] = map[int]packet{}
+			}
+			answers[rep.Round][rep.Region] = p
+			for region := 1; len(answers[rep.Round]) == t.w.Regions && region <= t.w.Regions; region++ {
+				all = append(all, answers[rep.Round][region])
+			}
+			return all
+		}
+		return func(p packet) []packet {
+			switch m := p.Message.(type) {
+			case *signed.Report:
+				return gather(p, m)
+			case *message.GetAnswers:
+				return nil
+			}
+			h := headerOf(p.Message)
+			switch {
+			case p.From != t.party || h == nil || h.Leader != t.party.ID:
+			case h.Final || p.To == pool.Agent(starved):
+				return nil
+			case !p.To.IsReplica() && p.To.ID > prompt:
+				t.later(time.Second, p)
+				return nil
+			}
+			return []packet{p}
+		}
+	})
+	r := play(t, manySteps(3, Replicas(1), staggers), allSaved, disclosesNothing)
+	it, timing := r.Intervals[1], limits.TimingOf(r.Pool.Current())
+	earned := time.Duration(it.Rounds) * (timing.HelpAfter() + limits.RoundTime)
+	if it.Turns != 1 || it.Took() < timing.Turn || it.Took() > timing.Turn+earned+time.Second {
+		t.Errorf("the interval took %v and %d changes of leader", it.Took(), it.Turns)
+	}
+}

@@ -90,6 +90,8 @@ func (w *witness) updateIsDue() bool {
 	switch {
 	case !it.register.Opened() || it.lock != nil || it.disclosed:
 		return false
+	case w.worker.roundsOverdue(): // its solve would only ask for the data, and could not serve as the trial of a leader that goes on
+		return false
 	case last == nil:
 		return latest == nil && !it.register.Awaits()
 	case latest != last || last.Header.Final:

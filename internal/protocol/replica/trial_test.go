@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // leaderWorks lets time pass in which the leader says that it is solving. It returns how
@@ -51,5 +54,22 @@ func TestAWitnessTriesACentralSolveAtOnce(t *testing.T) {
 	b.it.disclosed = true
 	if b.leaderWorks(limits.Heartbeat) == 0 {
 		t.Error("the witness waits, and will make its whole solve after the leader's")
+	}
+}
+
+// A leader with slow solves goes on with the rounds when they are overdue. The witness's own solve would only ask
+// for the regions' data, which takes no time, and so says nothing about how long the leader needs.
+func TestAWitnessThatWouldEndTheRoundsStillTriesTheLeadersSolve(t *testing.T) {
+	b := nextToLead(t, pooltest.New(4, 3))
+	rd := b.run.Round()
+	b.show(rd.Header)
+	b.now = b.now.Add(b.it.timing.Hurry)
+	b.it.optimisingSince = -b.it.timing.Patience
+	b.answer(rd)
+	for end := b.now.Add(b.it.timing.LastCall()); b.witness.trial.after == 0 && b.now.Before(end); {
+		b.waitWith(limits.Heartbeat, func(peer pool.Party, s *message.ReplicaStatus) { s.Working = peer == peer2 })
+	}
+	if !b.worker.roundsOverdue() || b.witness.trial.after == 0 {
+		t.Errorf("overdue: %t; no trial has begun: %v", b.worker.roundsOverdue(), b.events)
 	}
 }
