@@ -10,8 +10,8 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"

@@ -17,7 +17,7 @@ import (
 	"runtime"
 	"sync"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"

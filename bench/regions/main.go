@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strconv"
 
-	"tieline.dev/tieline/internal/lab/partition"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/partition"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 var (

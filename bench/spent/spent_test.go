@@ -13,7 +13,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	protocol "tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/trace"
 )

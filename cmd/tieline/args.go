@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 // rangeArgs is cobra.RangeArgs with an error that shows how to call the command.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/casefile"
 )
 

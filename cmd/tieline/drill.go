@@ -11,7 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/drill"
 	"tieline.dev/tieline/internal/lab/drill/proxy"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 func drillCommand() *cobra.Command {

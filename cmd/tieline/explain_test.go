@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/live"
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/waits"

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/register"
 	"tieline.dev/tieline/internal/protocol/pool"

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/admin"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 )
 

@@ -6,8 +6,8 @@ import (
 	"io"
 	"os"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/admin"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 // clearLine makes a terminal write over the line that it is on.

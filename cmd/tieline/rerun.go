@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/lab/rerun"
 	"tieline.dev/tieline/internal/node/audit"
+	"tieline.dev/tieline/internal/offline/rerun"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 func synthCommand() *cobra.Command {

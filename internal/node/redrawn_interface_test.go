@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/fakeclock"
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )

@@ -25,10 +25,10 @@ Each figure is processor time, from one run on a machine that other work kept at
 | change | measured on | before | after |
 | --- | --- | --- | --- |
 | 64 MB of `headroom` for the collector. These tests keep a few MB, and collected after every 4. | short tests of `coordinator` | 360 s | 196 s |
-| | of `lab/solve` | 51 s | 24 s |
+| | of `offline/solve` | 51 s | 24 s |
 | | of `document` | 26 s | 14 s |
 | `t.Parallel()` in the costly tests of the first two, with that headroom | short tests of `coordinator`, by the wall on 8 busy cores | 292 s | 84 s |
-| | long tests of `lab/solve`, likewise on 6 | 212 s | 44 s |
+| | long tests of `offline/solve`, likewise on 6 | 212 s | 44 s |
 | `.ci/recall`, with more room for garbage (the two were not timed apart) | a fiftieth of the sweep, and its survey | 71 s | 33 s |
 | | 12 seeds of the ten campaigns | 69 s | 46 s |
 | The replica's long histories are not played twice | its long tests, stopped before the end of the second pass | over 750 s | about half, by estimate |
@@ -79,7 +79,7 @@ For `go test ./...`, `coordinator` now plays only bids (about half of its 184 s)
 | --- | --- |
 | Huge pages for the simulator's heap | 105 s, not 108. |
 | Three times as much garbage again | 62 s, not 59. |
-| No checks of pointers in the solver, under the race detector | `lab/solve` took 371 s, not 391. |
+| No checks of pointers in the solver, under the race detector | `offline/solve` took 371 s, not 391. |
 | More of the timed steps at once | The drills take 391 s and `clock` 350 s, so both would have to give up spare cores. |
 
 **Wrong guess.** That the race detector's cost was all in the solver's arithmetic. Over a third was waiting.

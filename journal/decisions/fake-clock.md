@@ -54,7 +54,7 @@ Processor seconds, on a machine with a load of over 100. Costly packages were me
 | `node` | 156 | 46, in 30 of 186 tests |
 | `node/console` | 83 | 40, in 15 of 47 tests |
 | `protocol/replica` | 70 | 46, in 8 of 244 tests |
-| `lab/solve` | 58 | 39, in 4 of 43 tests |
+| `offline/solve` | 58 | 39, in 4 of 43 tests |
 | `cmd/tieline` | 58 | 39, in 3 of 47 tests |
 | `publish/document` | 15 | 7, in 1 of 44 tests |
 | `protocol/signer` | 15 | 11, in 1 of 42 tests |

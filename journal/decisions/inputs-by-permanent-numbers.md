@@ -96,7 +96,7 @@ Its truth knows equipment by hidden identity, and each bid must equal the true r
 
     go test ./internal/node/inputs -run YearOf -years 2000 -first-year 1000 -timeout 0
 
-Five of its first 80 seeds found that the two ends of a tie could get different numbers from the matcher. With the cap, `inputs_from`, the new bus's rule or the wait for what is taken over each removed, two to four of its four usual seeds fail.
+Once the matcher was mended it passed 2,000 new seeds. Five of its first 80 seeds found that the two ends of a tie could get different numbers from the matcher. With the cap, `inputs_from`, the new bus's rule or the wait for what is taken over each removed, two to four of its four usual seeds fail.
 The older random test keeps the faults of the vault, with a model that is now this one rule. [The deleted tests](inputs-by-permanent-numbers/deleted-tests.md) are listed with what replaces them.
 
 ## Limits

@@ -71,7 +71,7 @@ which of a branch's pairs is named, which changed no bus's price and no branch's
 On 59 PGLib grids with steps and ramps, no price moved by a cent in 295 intervals, where one had for $343/h. Up to 7.9 MW of shortage still moves on 10,000 buses. The public workloads take the same rounds as before.
 
     go test ./internal/power/coordinator -v -timeout 0 -run SurveyOfALeaders -choice round:330001-332500    # add -choice-absent or -choice-no-witness
-    go test ./internal/lab/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 7800000
+    go test ./internal/offline/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 7800000
 
 ## What one leader can choose, in dollars
 

@@ -41,7 +41,7 @@ Lines in series with unrelated numbers still share one, once in 47.
 
 We played 10,000 intervals of small pools with round numbers and twin circuits against dishonest leaders, on seeds that had not been used:
 
-    go test ./internal/lab/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 9200000
+    go test ./internal/offline/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 9200000
 
 | the leader | a bus price moved over a cent | with money | which pair is priced changed |
 | --- | --- | --- | --- |

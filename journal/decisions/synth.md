@@ -29,7 +29,7 @@ pushed lie in series and hide each other.
 
 ## What was measured
 
-- **Time**, in memory, on a busy 32-core machine (`go test ./internal/lab/synth -bench .`): 0.2 s for 9,000
+- **Time**, in memory, on a busy 32-core machine (`go test ./internal/offline/synth -bench .`): 0.2 s for 9,000
   buses and 12 intervals, 0.7 s for 1,000 intervals, and 2.2 s for 80,000 buses in 4,000 regions.
 - **Size.** A bus's load is restated only when it has drifted by its own margin of up to 3%. So 1,000
   intervals of 9,000 buses take 859,000 lines, 14 MB in all, where restating every load would take

@@ -4,7 +4,7 @@ None was removed, and no seed, limit, timing or workload changed. [ci-stages](..
 
 | test | change | why it is as strict |
 | --- | --- | --- |
-| 73 in `coordinator`, 9 in `lab/solve` | `t.Parallel()`. | Those that read a clock, count memory or set `GOMAXPROCS` for their verdict still run alone. |
+| 73 in `coordinator`, 9 in `offline/solve` | `t.Parallel()`. | Those that read a clock, count memory or set `GOMAXPROCS` for their verdict still run alone. |
 | `TestLeaderHasNoChoiceOfPricesAmongTwinCircuits` | Its 50 pools are played side by side, and their counts added up. | The pools shared only those counts. |
 | `TestProofCannotMakeTheLedgerOrTheStoreUnreadable` | It checks that `MaxShiftFactors` zeros decode and one more does not. It used to search for that number. | The report has 8,407,341 bytes, as before. |
 | Those in `replica` on `longHistory` or `mixedHistory` | They are skipped in the pass with ADMM rounds. | Those histories are made once, under bids, so the second pass played the same pools again. No long history was ever tried under ADMM. |

@@ -3,7 +3,7 @@
 | test | change |
 | --- | --- |
 | `TestAMarketTakesTwoRoundsAndThreeInItsTightHour` | It allows three rounds, not four. |
-| `TestTheSumAllowsForWestmarksCentralSolveUnderContingencies` | It was an open bug in `limits`, and asked for 2.4 s for a solve and as much for its check. It is now in `lab/solve`, makes the solves, and holds their metered time with the check to `LongestSolve`. It takes a witness to solve beside the leader. The README's other half of that bug has `TestTheSumAllowsForLongBriefs`. |
+| `TestTheSumAllowsForWestmarksCentralSolveUnderContingencies` | It was an open bug in `limits`, and asked for 2.4 s for a solve and as much for its check. It is now in `offline/solve`, makes the solves, and holds their metered time with the check to `LongestSolve`. It takes a witness to solve beside the leader. The README's other half of that bug has `TestTheSumAllowsForLongBriefs`. |
 | `theSum` in `limits_test.go` | Eight jobs of 0.75 s became four solves of 1.5 s. A replica now logs `slow` after 1.5 s. |
 | every test that goes by the solver's meter | An iteration of a central solve counts about half as long, as it now takes, and a screening of a region's own pairs an eighth. |
 | `TestAReplicaIsAheadOfTheOthersOnlyWhileTheLastAnswerIsBarelyLate` | It demanded that a leader hand over at once after a long overdue answer. That made `TestAgentsWellUnderAThirdAndOneReplicaCannotHaveAnIntervalRefused` fail, which is unchanged. It now demands a wait, of 0.1 s at most. |

@@ -14,9 +14,9 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/drill/proxy"
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/drill/proxy"
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/node/operator"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"

@@ -3,8 +3,8 @@ package sim
 import (
 	"sync"
 
-	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 )
 

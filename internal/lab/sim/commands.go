@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 

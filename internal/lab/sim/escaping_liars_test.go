@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/grid"
 )
 

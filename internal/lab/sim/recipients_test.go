@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 func TestAnIncidentShowsWhoWasToldWhichHeader(t *testing.T) {

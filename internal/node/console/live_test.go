@@ -14,8 +14,8 @@ import (
 	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/drill"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 

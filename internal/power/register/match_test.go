@@ -10,7 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/modeltest"
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/offline/solve"
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/register"

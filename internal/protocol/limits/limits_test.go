@@ -206,7 +206,7 @@ func withBuses(buses int) *pool.Roster {
 	return roster
 }
 
-// A test in lab/solve holds the solves themselves to LongestSolve.
+// A test in offline/solve holds the solves themselves to LongestSolve.
 func TestALargePoolsDefaultDeadlineHasRoomForItsCentralSolves(t *testing.T) {
 	for _, buses := range []int{9000, 25_000, 70_000, 100_000} {
 		roster := withBuses(buses)

@@ -7,4 +7,4 @@
 **Fix.** The rerun also reads the last dispatch that covered the region. That lists its closed ties and its links with their MW, and each piece took what it had left over.
 Publishing each piece's share would have changed the seal and every verifier, for a figure that the ledger already implies.
 
-**Test.** `TestARegionThatIsHeldInSeveralLossyIslandsIsRerunExactly`, in `internal/lab/rerun`.
+**Test.** `TestARegionThatIsHeldInSeveralLossyIslandsIsRerunExactly`, in `internal/offline/rerun`.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/transport"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 

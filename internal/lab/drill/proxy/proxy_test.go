@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/node/transport"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
-	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/offline/solve"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )

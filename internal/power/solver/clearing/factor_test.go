@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/offline/solve"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/wire"

@@ -37,7 +37,7 @@ func reserving(change func(data []*grid.Region, rules *grid.ReserveRules)) []*gr
 	return data
 }
 
-// reservingPool leaves the independent check to internal/lab/solve.
+// reservingPool leaves the independent check to internal/offline/solve.
 func reservingPool() *testPool {
 	p := newTestPool()
 	p.unjudged = true

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 func mustBuild(t testing.TB, opts Options) *builder {

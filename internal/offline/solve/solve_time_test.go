@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/solver/coordinator"

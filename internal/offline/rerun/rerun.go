@@ -16,8 +16,8 @@ import (
 	"slices"
 	"strings"
 
-	"tieline.dev/tieline/internal/lab/solve"
 	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/offline/solve"
 	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
-	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )

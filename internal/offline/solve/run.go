@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/storage"
 	"tieline.dev/tieline/internal/protocol/pool"

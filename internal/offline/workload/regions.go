@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/lab/partition"
+	"tieline.dev/tieline/internal/offline/partition"
 	"tieline.dev/tieline/internal/power/grid"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/model"
 )
 

@@ -3,8 +3,8 @@ package synth
 import (
 	"math"
 
-	"tieline.dev/tieline/internal/lab/partition"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/partition"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 )
 

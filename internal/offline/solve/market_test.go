@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/model"
 )
 

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/synth"
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 // BenchmarkWarmInterval times one interval after another of the workload

@@ -15,7 +15,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/grid"
 )
 

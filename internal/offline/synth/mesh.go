@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/offline/workload"
 )
 
 // A span is a route that a line could take between two points.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/offline/synth"
 )
 
 // A disclosure has a store's offer, but not its energy. The result that follows from it must pass all the same.
