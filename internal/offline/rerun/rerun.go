@@ -120,7 +120,8 @@ func (c *Case) underEachRoster(first *signed.Outcome, earlier func(uint64) (*sig
 	roster, err := first.Roster(c.pool)
 	for n := first.Last() + 1; err == nil && n < c.saved.Last() && roster.Version+1 < c.roster.Version; n++ {
 		var o *signed.Outcome
-		if o, err = earlier(n); err != nil {
+		o, err = earlier(n)
+		if err != nil {
 			return nil, err
 		}
 		n = max(n, o.Last())

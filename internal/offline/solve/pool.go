@@ -159,7 +159,8 @@ func (s *session) open(i int) error {
 		return err
 	}
 	in := &s.inputs[i]
-	if in.Equivalent, err = send(&s.link, equivalent); err != nil {
+	in.Equivalent, err = send(&s.link, equivalent)
+	if err != nil {
 		return err
 	}
 	if err := in.Equivalent.Validate(); err != nil {
@@ -268,7 +269,8 @@ func (s *session) finish(final uint64) error {
 	standIns := make([]*model.StandIn, len(s.data))
 	err := s.eachRegion(func(i int) (err error) {
 		var ok bool
-		if own[i], standIns[i], ok = s.regions[i].Result(final); !ok {
+		own[i], standIns[i], ok = s.regions[i].Result(final)
+		if !ok {
 			return errors.New("it has no result for the round that converged")
 		}
 		shown[i], err = send(&s.link, own[i])
@@ -335,7 +337,8 @@ func (s *session) check(data *grid.Region, claim *check.Claim, boundaries map[in
 	member := pool.Member{Party: pool.Agent(data.ID), Territory: pool.TerritoryOf(data)}
 	for _, far := range member.Neighbours() {
 		if b := boundaries[far]; b != nil && neighbours[far] == nil {
-			if neighbours[far], err = send(&s.link, b); err != nil {
+			neighbours[far], err = send(&s.link, b)
+			if err != nil {
 				return err
 			}
 		}
@@ -350,7 +353,8 @@ func (s *session) check(data *grid.Region, claim *check.Claim, boundaries map[in
 	sharing := map[int]*model.Boundary{}
 	for _, other := range s.data {
 		if other != data && sharesAnInterface(data, boundaries[other.ID]) {
-			if sharing[other.ID], err = send(&s.link, boundaries[other.ID]); err != nil {
+			sharing[other.ID], err = send(&s.link, boundaries[other.ID])
+			if err != nil {
 				return err
 			}
 		}

@@ -77,7 +77,8 @@ func nearest(points []workload.Point) [][]span {
 			}
 			if s := (span{from, order[j], distance(points[from], points[order[j]])}); s.km < reach {
 				i, _ := slices.BinarySearchFunc(near, s, shorter)
-				if near = slices.Insert(near, i, s); len(near) > few {
+				near = slices.Insert(near, i, s)
+				if len(near) > few {
 					near, reach = near[:few], near[few-1].km
 				}
 			}
@@ -115,7 +116,8 @@ func (f *forest) root(i int) int {
 
 // join reports whether i and j were apart.
 func (f *forest) join(i, j int) bool {
-	if i, j = f.root(i), f.root(j); i == j {
+	i, j = f.root(i), f.root(j)
+	if i == j {
 		return false
 	}
 	f.parent[j] = i

@@ -86,10 +86,12 @@ func Load(path string, opts Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Market, err = readMarket(path, w.Case); err != nil {
+	w.Market, err = readMarket(path, w.Case)
+	if err != nil {
 		return nil, err
 	}
-	if w.Schedule, err = schedule.Read(path, w.Case, opts.Outside); err != nil {
+	w.Schedule, err = schedule.Read(path, w.Case, opts.Outside)
+	if err != nil {
 		return nil, err
 	}
 	if err := w.checkCoupledLoads(); err != nil {
@@ -98,7 +100,8 @@ func Load(path string, opts Options) (*Workload, error) {
 	if err := w.readCoordinates(path); err != nil {
 		return nil, err
 	}
-	if w, err = w.putOutside(opts.Outside); err != nil {
+	w, err = w.putOutside(opts.Outside)
+	if err != nil {
 		return nil, err
 	}
 	isMember := func(id int) bool {
