@@ -195,3 +195,15 @@ func TestExcusedTimeDoesNotCountAsHeldUp(t *testing.T) {
 		t.Errorf("the pool was held up for %v before the excuse, and for %v after it", before, b.TimeHeldUp())
 	}
 }
+
+func TestSlackIsNoPartOfTheWaitThatALeaderIsGivenBack(t *testing.T) {
+	b := openedApart(0)
+	b.round(apart(150 * time.Millisecond))
+	b.Owe(slow, 1, b.now)
+	if b.wait(b.Slack() / 2); !b.Awaits() || b.AwaitsBeyondSlack() {
+		t.Errorf("within a slack of %v the wait counts", b.Slack())
+	}
+	if b.wait(b.Slack()/2 + limits.LongGrace); !b.AwaitsBeyondSlack() {
+		t.Error("beyond the slack it does not")
+	}
+}
