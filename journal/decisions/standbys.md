@@ -4,7 +4,10 @@
 [A draft that moved the vote by itself](standby.md) saved two dispatches behind one partition.
 
 **The choice.** Both copies vote all the time, with half a vote each. Only the right to speak for the region moves, so a wrong failover cannot fork.
-The [models](../../model/README.md#two-copies-of-an-agent) found that design safe, once it had eight more rules. The product does not have it yet.
+The [models](../../model/README.md#two-copies-of-an-agent) found that design safe, once it had the further rules that are in bold below.
+
+**Where it stands.** The product counts votes in one place, `pool.Voters`, and an agent with a cold standby [seals only what its vault has confirmed](../bugs/inputs/slow-disk-lost-a-sealed-bid.md#a-takeover-after-the-seal).
+For a pool with no standby, those two changed no frame and no time in 12 seeds of mixed faults. The rest is [a patch, with a list of what is left](standbys/README.md).
 
 ## The options
 
