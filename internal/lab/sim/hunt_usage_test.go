@@ -90,7 +90,8 @@ func TestAStepIsChargedForSleepAndForOtherGoroutinesButNotForAPause(t *testing.T
 		began, done := usageNow(), make(chan struct{})
 		go func() {
 			defer close(done)
-			for usageNow().less(began).process < span {
+			// usageNow would add what this other thread has been spared.
+			for end := kernelClock(unix.CLOCK_PROCESS_CPUTIME_ID) + span; kernelClock(unix.CLOCK_PROCESS_CPUTIME_ID) < end; {
 			}
 			time.Sleep(6 * time.Second)
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(span))), nil) // as if the host had taken the core
