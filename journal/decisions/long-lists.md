@@ -173,6 +173,7 @@ One run each, of seed 1 on a busy machine. All but the drill are from `scale`, w
 | `25k`, doubled three times, `giant=19.5+regions=400` | 39,000 buses and 1,632 ties | refused | refused | Its disclosure is too dense to factor. |
 
 **A wrong guess:** that a region's buses are what must be capped. Its boundary matters more, so its ties now have a cap of 750.
+That holds only beyond 20,000 buses, which was the cap before. Both regions that failed were larger, and a smaller one with more ties has always been taken. None was timed.
 No cap was timed with every breaker open, nor were the caps on contingencies, lines and all ties.
 
 ## Answers that were judged

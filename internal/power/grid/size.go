@@ -4,11 +4,15 @@ import "fmt"
 
 // A Size counts what decides how long a pool's intervals take.
 type Size struct {
-	Regions, Buses, Lines  int
-	TieEnds                int // two for each tie
-	LargestBuses, MostTies int // of any one region
-	Secure                 bool
+	Regions, Buses, Lines int
+	TieEnds               int // two for each tie
+	LargestBuses          int // of any one region
+	MostTies              int // of any one region that has over hugeBuses
+	Secure                bool
 }
+
+// hugeBuses is the size beyond which a region with a long border is too dense for a central solve.
+const hugeBuses = 20_000
 
 // Supported is the largest pool. The last three counts bind only with contingencies. It is a little beyond
 // the largest that were timed: see docs/performance.md. It is no rule of the protocol, so a larger ledger can still be read.
@@ -16,7 +20,10 @@ var Supported = Size{Regions: 5_000, Buses: 200_000, Lines: 400_000, TieEnds: 2 
 
 // With returns the size with one more region.
 func (s Size) With(buses, lines, ties int) Size {
-	return Size{s.Regions + 1, s.Buses + buses, s.Lines + lines, s.TieEnds + ties, max(s.LargestBuses, buses), max(s.MostTies, ties), s.Secure}
+	if buses > hugeBuses {
+		s.MostTies = max(s.MostTies, ties)
+	}
+	return Size{s.Regions + 1, s.Buses + buses, s.Lines + lines, s.TieEnds + ties, max(s.LargestBuses, buses), s.MostTies, s.Secure}
 }
 
 // SizeOf is that of some regions in a market.
@@ -47,7 +54,7 @@ func (s Size) Check(before Size) error {
 		counts = append(counts,
 			count{s.TieEnds / 2, before.TieEnds / 2, Supported.TieEnds / 2, "ties under N-1", "merge some regions"},
 			count{s.LargestBuses, before.LargestBuses, Supported.LargestBuses, "buses in one region under N-1", "split that region"},
-			count{s.MostTies, before.MostTies, Supported.MostTies, "ties at one region under N-1", "draw that region's border where fewer lines cross it"})
+			count{s.MostTies, before.MostTies, Supported.MostTies, "ties at one huge region under N-1", "split that region"})
 	}
 	for _, c := range counts {
 		if c.has > max(c.most, c.had) {
