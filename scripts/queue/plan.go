@@ -26,7 +26,7 @@ var steps = []struct {
 	{"simulator", nil},
 	{"sweep", nil},
 	{"mutants", withWorkers("go run ./scripts/mutants -jobs %d", 6)},
-	{"model", withWorkers("model/run -jobs %d", 2)},
+	{"model", withWorkers("model/run -jobs %d", 3)},
 	{"judge", (*plan).judge},
 	{"release", (*plan).release},
 	{"clock", nil},
