@@ -75,11 +75,12 @@ func (h *history) settle() (dropped int) {
 	return 0
 }
 
-// extend begins a frame. It leaves the history no more than twice the memory that it then needs.
+// extend begins a frame. It leaves the history no more than twice the memory that it will need, and
+// takes none for the frame until that comes. So announcing a large one costs this end nothing.
 func (h *history) extend(kind uint8, length int) {
 	h.frames, h.distance = append(h.frames, remembered{kind, length}), 0
-	if need := len(h.bytes) + length; cap(h.bytes) < need || cap(h.bytes) > 2*need {
-		h.bytes = append(make([]byte, 0, need+need/4), h.bytes...)
+	if cap(h.bytes) > 2*(len(h.bytes)+length) {
+		h.bytes = slices.Clone(h.bytes)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -337,4 +338,23 @@ func BenchmarkPacking(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnnouncingALargePackedFrameCostsNothing(t *testing.T) {
+	fakeclock.Alone(t, func(t *testing.T) {
+		const announcements, length = 20, roomy - historyOverheadBytes
+		lim := packing
+		lim.MaxFrameBytes = roomy
+		client, server, _ := pair(t, lim)
+		zeros := append(appendCopy(appendNew(label{afresh: true}.append(nil), []byte{0}), chunkBytes-1, 1, 0), 0)
+		records := append(bytes.Repeat(packedRecord(firstChunk, length, zeros), announcements), appendHeader(nil, firstChunk|1, 0)...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		go client.conn.Write(records)
+		must(server.Receive())
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; took > roomy {
+			t.Errorf("%d bytes on the line took %d of memory", len(records), took)
+		}
+	})
 }
