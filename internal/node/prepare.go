@@ -73,15 +73,15 @@ func (p *preparer) take(rep *signed.Report) (replica.Groundwork, bool) {
 	return g.Groundwork, true
 }
 
-// prepare checks a report, if a core is soon free for that.
-func (p *preparer) prepare(known *pool.Pool, rep *signed.Report) {
+// prepare checks a report, if a core is free for that by some time.
+func (p *preparer) prepare(known *pool.Pool, rep *signed.Report, by time.Time) {
 	g, ok := p.take(rep)
 	if !ok {
 		return
 	}
 	select {
 	case preparing <- struct{}{}:
-	case <-time.After(prepareWait):
+	case <-time.After(time.Until(by)):
 		return
 	}
 	g.Prepare(known, rep)
@@ -103,8 +103,9 @@ func newPreparingQueue(ls *links, from *sender) *preparingQueue {
 
 func (q *preparingQueue) put(a arrival) {
 	rep, sender := reportIn(a.message), a.link.party
+	by := time.Now().Add(prepareWait) // from now, or the waits of all that a leader passes on would add up
 	if rep != nil && sender == pool.Agent(rep.Region) {
-		q.links.preparer.prepare(q.links.pool.Load(), rep)
+		q.links.preparer.prepare(q.links.pool.Load(), rep, by)
 	}
 	relayed := rep != nil && sender.IsReplica()
 	if !relayed && q.empty() {
@@ -117,7 +118,7 @@ func (q *preparingQueue) put(a arrival) {
 		defer close(done)
 		if relayed {
 			q.cores <- struct{}{}
-			q.links.preparer.prepare(q.links.pool.Load(), rep)
+			q.links.preparer.prepare(q.links.pool.Load(), rep, by)
 			<-q.cores
 		}
 		before.drain()
