@@ -207,6 +207,11 @@ func (v *Survey) On(r *pool.Roster, held *Skeleton) (*Skeleton, error) {
 	if err := wire.Decode(v.Packed, &c); err != nil {
 		return nil, err
 	}
+	for i := range c.differences {
+		if err := bounds.CheckUnder(nil, r, &c.differences[i]); err != nil {
+			return nil, err
+		}
+	}
 	changed, err := c.on(held)
 	if err != nil {
 		return nil, err

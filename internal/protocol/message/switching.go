@@ -2,6 +2,7 @@ package message
 
 import (
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -33,6 +34,9 @@ func (m *Switching) On(p *pool.Pool, base *signed.Equivalent) (*signed.Equivalen
 	r, from := p.Current(), pool.Agent(base.Network.Region)
 	var d model.Difference
 	if err := wire.DecodeWithin(m.Packed, &d, limits.MemoryPerByte*limits.OwnCeiling(&r.Extents, from.ID)); err != nil {
+		return nil, err
+	}
+	if err := bounds.Check(p, &d); err != nil {
 		return nil, err
 	}
 	network, err := d.On(&base.Network)
