@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -155,12 +157,30 @@ func (lib *library) post(rd *rounds.Round, index int, out *Output) {
 		return
 	}
 	if u, isUpdate := m.(*signed.Update); isUpdate {
-		if c := lib.lacked(rd, u); lib.isShort(c) {
+		if c := lib.lacked(rd, u); lib.isShort(c) && lib.maySurvey(index, u.Skeleton) {
 			u.Survey = nil
-			out.Post(lib.it.agent(index), c.Survey())
+			lib.postSurvey(index, c, out)
 		}
 	}
 	out.Post(lib.it.agent(index), m)
+}
+
+// maySurvey reports whether the agent at an index will take a survey of a skeleton from this replica: see limits.SurveysKept.
+// Another region can bring more networks than that in one interval. The rest then go with the updates.
+func (lib *library) maySurvey(index int, skeleton pool.Hash) bool {
+	sent := lib.it.surveyed[lib.it.roster.Region(index)]
+	return len(sent) < limits.SurveysKept || slices.Contains(sent, skeleton)
+}
+
+func (lib *library) postSurvey(index int, c *rounds.Change, out *Output) {
+	it, region, m := lib.it, lib.it.roster.Region(index), c.Survey()
+	if it.surveyed == nil {
+		it.surveyed = map[int][]pool.Hash{}
+	}
+	if !slices.Contains(it.surveyed[region], m.Skeleton) {
+		it.surveyed[region] = append(it.surveyed[region], m.Skeleton)
+	}
+	out.Post(it.agent(index), m)
 }
 
 // nonces lists those of the regions that a dispatch covers, in order.

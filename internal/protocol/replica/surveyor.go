@@ -74,7 +74,7 @@ func (s *surveyor) step() {
 	}
 	for _, region := range surveys.Step(lacks, s.clock.Running, it.timing) {
 		index, _ := it.roster.Index(region)
-		s.out.Post(pool.Agent(region), s.change(index).Survey())
+		s.library.postSurvey(index, s.change(index), s.out)
 	}
 	s.announce(lacks)
 	if changed {
@@ -224,11 +224,11 @@ func (s *surveyor) lacks() (lacks []rounds.Lack) {
 	return lacks
 }
 
-// change is what the agent at an index needs, or nil. Until the reports are in, it goes only by a status that is up to date.
+// change is what the agent at an index needs and will take, or nil. Until the reports are in, it goes only by a status that is up to date.
 func (s *surveyor) change(index int) *rounds.Change {
 	l, own := s.library.link(s.it.roster.Region(index)), s.self.progress()
 	switch {
-	case !l.connected:
+	case !l.connected || !s.library.maySurvey(index, s.skeleton.Digest()):
 		return nil
 	case s.networks == nil && (l.agentStatus.Committed != own.Committed || l.agentStatus.Version != own.Version):
 		return nil
