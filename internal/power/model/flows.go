@@ -125,7 +125,7 @@ func CodeNote(c *wire.Coder, note **contingency.Note) {
 		if present {
 			wire.Ref(c, note)
 		}
-		if present && c.Decoding() && isRough(*note) {
+		if present && isRough(*note) {
 			c.Fail("rough flows are written out in full")
 		}
 		return

@@ -36,7 +36,7 @@ func codeSlopes(c *wire.Coder, row *[]float64) {
 		return
 	}
 	c.Floats(row)
-	if c.Decoding() && isShort(*row) {
+	if isShort(*row) {
 		c.Fail("short slopes are written out in full")
 	}
 }

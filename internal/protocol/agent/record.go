@@ -24,7 +24,7 @@ func (a *Agent) recordBid() {
 // awaitsRecord reports whether the seal of the open interval must wait for the vault.
 func (a *Agent) awaitsRecord() bool {
 	v := &a.vault
-	if a.interval == nil || !v.writer.Copy().HasStandby() {
+	if !v.writer.Copy().HasStandby() {
 		return false
 	}
 	return v.record.of != a.interval || !v.writer.Confirmed().Includes(v.record.write.Stamp)

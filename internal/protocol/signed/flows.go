@@ -18,8 +18,8 @@ func (rep *Report) stateLeftover() {
 
 // restoreFlows is for a copy of a report whose stand-in has just been opened.
 func (rep *Report) restoreFlows() (err error) {
-	if res, note := rep.Result, rep.Values.Note; res.Leftover != nil && note != nil {
-		rep.Values.Note, err = res.StandIn.WithFlows(note, res.Leftover)
+	if res := rep.Result; res.Leftover != nil { // neither signing nor decoding leaves one without a note
+		rep.Values.Note, err = res.StandIn.WithFlows(rep.Values.Note, res.Leftover)
 	}
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func (rep *Report) codeLeftover(c *wire.Coder) {
 	if left := res.Leftover; left != nil {
 		c.Spend(bytesPerFlow * (len(left.LocalMW) + len(left.BackMW) + len(left.HiddenMW) + len(left.HiddenBackMW)))
 	}
-	if c.Decoding() && model.HasFlows(note) {
+	if model.HasFlows(note) { // which fails only a decoder
 		c.Fail("a note's flows are written out, though they follow from its stand-in")
 	}
 }
