@@ -81,6 +81,9 @@ func TestAReaderCannotHaveOneRegionsLinesHashedAgainAndAgain(t *testing.T) {
 	if at, _ := b.linesHeld([]Known{{Index: 1}, {Index: 2}, r.Recall().Known[0]}, 0); at != 2 {
 		t.Error("other regions' entries use up the tries")
 	}
+	if at, _ := b.linesHeld([]Known{{Named: true}, {Named: true}, r.Recall().Known[0]}, 0); at != 2 {
+		t.Error("entries for its named contingencies use up the tries")
+	}
 }
 
 // A leader can have a reader open a brief of its own making.

@@ -96,3 +96,14 @@ func (b *Brief) WithholdSplitting() (withheld bool) {
 	}
 	return len(shown) > 1
 }
+
+// SightNothingAt has every branch last seen all but unmoved by named contingencies, when the counts were those of a brief.
+func (c *Screener) SightNothingAt(b *Brief) {
+	for _, p := range c.patches {
+		for _, w := range p.watches {
+			for k, n := range w.near {
+				w.near[k].seenNamed = sightingOf(1e-9, b.filing.grownMW[0][n.index])
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -92,13 +93,19 @@ func TestAMalformedDifferenceIsTurnedDown(t *testing.T) {
 	r := lattice(12, rand.New(rand.NewPCG(5, 6)))
 	before := equivalentOf(t, r)
 	r.Lines[100].InService = false
-	good, untouched := equivalentOf(t, r).Since(before), wire.Encode(before)
+	after := equivalentOf(t, r)
+	good, untouched, links := after.Since(before), wire.Encode(before), uint64(len(after.Links))
 	for name, spoil := range map[string]func(*model.Difference){
 		"a cell beyond the buses": func(d *model.Difference) { d.Toggled = []int{1 << 40} },
 		"a cell with no buses":    func(d *model.Difference) { d.KeepsBuses, d.Toggled = false, []int{0} },
 		"a short column":          func(d *model.Difference) { d.Columns[0].Of = d.Columns[0].Of[1:] },
 		"too few errors":          func(d *model.Difference) { d.Errors = d.Errors[:len(d.Errors)/2] },
 		"too many errors":         func(d *model.Difference) { d.Errors = append(d.Errors, 2) },
+		"a negative cell":         func(d *model.Difference) { d.Toggled = []int{-1} },
+		"one zero too many":       func(d *model.Difference) { d.Errors = binary.AppendUvarint([]byte{0}, links) },
+		"a zero that overflows": func(d *model.Difference) {
+			d.Errors = binary.AppendUvarint(slices.Repeat([]byte{128}, binary.MaxVarintLen64), links-1)
+		},
 		"endless zeros": func(d *model.Difference) {
 			d.Errors = slices.Concat([]byte{0}, slices.Repeat([]byte{255}, 9), []byte{1})
 		},

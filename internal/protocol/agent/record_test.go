@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
 
@@ -22,5 +23,14 @@ func TestAnAgentWithAStandbySealsOnlyOnceItsBidIsConfirmed(t *testing.T) {
 		if b.send(2, stored); sent[message.Share](b) == nil || !sent[message.Share](b).Sealed {
 			t.Error("it does not seal once the replicas have its note")
 		}
+	}
+}
+
+func TestAnAgentWithAStandbyPromisesNoAnswerToADispatchThatItLacks(t *testing.T) {
+	b := ready(t).close()
+	b.vault.writer.Be(vault.Copy{Copied: true})
+	b.send(1, b.final(func(rd *signed.Round) { rd.Draft.Head.Rounds[0]++ }))
+	if share := sent[message.Share](b); share == nil || share.Auditing {
+		t.Errorf("its share is %+v", share)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestASkeletonIsStudiedOnlyOnceAMajorityOfTheReplicasHaveForecastIt(t *testing.T) {
@@ -55,4 +56,24 @@ func TestFalseSurveysOnABaseAreCountedAgainstTheirSender(t *testing.T) {
 	}
 	pooltest.WantError(t, v.take(roster, 1, good), "one network after another")
 	pooltest.Expect(t, "the survey of a replica that only had the wrong base", v.take(roster, 2, good), "")
+}
+
+func TestASurveyThatNamesNoSkeletonIsNotKept(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	m := b.run.Skeleton().Since(nil)
+	m.Skeleton = pool.Hash{}
+	pooltest.WantError(t, new(survey).take(b.pool.Current(), 1, m), "is missing")
+}
+
+func TestTheSkeletonInUseIsNotStudiedWhileAnotherIsOnOffer(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	base, roster := b.run.Skeleton(), b.pool.Current()
+	v := survey{skeleton: base}
+	if v.unstudied(roster) != base {
+		t.Fatal("it is not studied even with no other")
+	}
+	pooltest.Expect(t, "a survey", v.take(roster, 1, switched(base, 1).ShortSince(base)), "")
+	if v.unstudied(roster) != nil {
+		t.Error("a skeleton is studied before the replicas have forecast one")
+	}
 }

@@ -40,4 +40,7 @@ func TestABitWithNoKeyBehindItCountsForNothing(t *testing.T) {
 	if halves := r.HalvesIn(bls.Bitmap{0b1111_0101, 0xff}); halves != 4 {
 		t.Error(halves)
 	}
+	if halves := r.HalvesOf(-1); halves != 0 {
+		t.Errorf("a negative key counts for %d", halves)
+	}
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -71,5 +74,18 @@ func TestAnUpdateThatDiffersIsAskedForAtOnceAndNamesOnlyALiar(t *testing.T) {
 	honest := b.run.Round()
 	if b.show(honest.Header); !b.askedFor(honest) || !b.countersigns(honest) {
 		t.Errorf("asked for the content: %t; %v", b.askedFor(honest), b.events)
+	}
+}
+
+func TestAWitnessThatSolvesBesideTheLeaderStillDefendsAnIgnoredRegion(t *testing.T) {
+	b := nextToLead(t, pooltest.New(4, 3))
+	rd := b.run.Round()
+	b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Incarnation++ }))
+	b.witness.forward(b.it.reports.Newest(1), new(signed.Objects))
+	longAgo := b.witness.forwarded[1]
+	longAgo.at -= b.it.watch.Scale(b.it.timing.Objection) + limits.Tick
+	b.witness.forwarded[1] = longAgo
+	if b.show(rd.Header); b.askedFor(rd) || !b.says(machine.Deposed, "ignores the reports of region 2") {
+		t.Errorf("asked for the content: %t; %v", b.askedFor(rd), b.events)
 	}
 }

@@ -26,3 +26,14 @@ func TestAnExportShowsUpAFalseEnergyOrCostOfAdders(t *testing.T) {
 		}
 	}
 }
+
+// A region that is held has its stores' energies carried forward, so they are no longer those that it read.
+func TestAnExportsEnergiesAreCheckedOnlyInItsOwnInterval(t *testing.T) {
+	p := pooltest.WithAStore()
+	o := p.Open().Save()
+	bid := &Bid{Region: 1, Interval: 1, Data: p.Regions[0], Commitment: o.Parts[0].Commitment}
+	o.Parts[0].Outputs.Energies = []model.Energy{{Gen: 2, MWh: 26}}
+	pooltest.WantError(t, bid.Check(p.Pool, o), "did not sign the 25.0")
+	o.Head.Interval++
+	pooltest.Expect(t, "a later interval", bid.Check(p.Pool, o), "")
+}
