@@ -207,3 +207,14 @@ func TestSlackIsNoPartOfTheWaitThatALeaderIsGivenBack(t *testing.T) {
 		t.Error("beyond the slack it does not")
 	}
 }
+
+func TestAnAgentThatIsLeftOutIsNotAwaitedBeyondSlack(t *testing.T) {
+	b := openedApart(0)
+	b.Owe(slow, 1, b.now)
+	for end := b.now + 2*timing.Patience; !b.agents[slow].leftOut() && b.now < end; {
+		b.wait(limits.Tick)
+	}
+	if b.AwaitsBeyondSlack() {
+		t.Error("a leader is still given back the wait for it")
+	}
+}

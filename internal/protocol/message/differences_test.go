@@ -29,11 +29,13 @@ func TestNoMessagePassesWithAMalformedDifference(t *testing.T) {
 	pooltest.WantError(t, err, "one error for each link")
 }
 
-func TestASwitchingMakesNoWeightThatHasNoEncoding(t *testing.T) {
+func TestASwitchingMakesNoWeightThatCouldNotHaveBeenSent(t *testing.T) {
 	p := pooltest.NewSecure()
 	base := p.Open().Equivalents[0]
-	next := pooltest.Copy(&base.Network)
-	next.Links[0].Weight = math.Inf(1)
-	_, err := (&message.Switching{Packed: wire.Encode(next.Since(&base.Network))}).On(p.Pool, base)
-	pooltest.WantError(t, err, "infinite")
+	for want, weight := range map[string]float64{"infinite": math.Inf(1), "sane weights": 1e90} {
+		next := pooltest.Copy(&base.Network)
+		next.Links[0].Weight = weight
+		_, err := (&message.Switching{Packed: wire.Encode(next.Since(&base.Network))}).On(p.Pool, base)
+		pooltest.WantError(t, err, want)
+	}
 }

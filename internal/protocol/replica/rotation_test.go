@@ -5,6 +5,8 @@ import (
 
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/turn"
 )
 
 // A leader's line is full for seconds while it sends out a large dispatch. TestSlowLeaderIsReplaced has one whose link is slow.
@@ -23,4 +25,26 @@ func TestALeaderWhoseLineIsOnlyFullKeepsItsTurn(t *testing.T) {
 	if b.says(machine.Deposed, "") {
 		t.Errorf("got %v", b.events)
 	}
+}
+
+func TestALeaderIsGivenBackOnlyTheWaitForAnAnswerThatIsDue(t *testing.T) {
+	b := ready(t)
+	want := func(when string, wait turn.Wait) {
+		t.Helper()
+		if got := b.rotation.wait(false); got != wait {
+			t.Errorf("%s, the wait is %v and not %v", when, got, wait)
+		}
+	}
+	want("with nothing owed", turn.ForLeader)
+	rd := b.run.Round()
+	b.countersigns(rd)
+	b.run.Answer(rd)
+	b.deliver(leader1, b.run.Certificate)
+	for _, rep := range b.run.Reports[1:] {
+		b.deliver(pool.Agent(rep.Region), rep)
+	}
+	b.wait(limits.Heartbeat)
+	want("as the last answer comes to be owed", turn.Unexplained)
+	b.wait(limits.Heartbeat)
+	want("once it is due", turn.ForAnswer)
 }
