@@ -74,7 +74,8 @@ def encode_settings(s):
 
 def encode_reserves(market: Json) -> bytes:
     def product(p: Json) -> bytes:
-        return (sized(p.get("name", "").encode()) + sized(p["direction"].encode()) + doubles(p.get("minutes", 0))
+        hold = uint(17) + doubles(p["hold_minutes"]) if p.get("hold_minutes") else b""
+        return (sized(p.get("name", "").encode()) + sized(p["direction"].encode()) + doubles(p.get("minutes", 0)) + hold
                 + listed(p.get("counts_toward", [])) + listed(p.get("shortfall", []), lambda step: doubles(*step)))
 
     products, zones = market.get("reserves", []), market.get("reserve_zones", [])
@@ -96,6 +97,12 @@ def encode_ruled(r: Json) -> bytes:
     for s in r.get("ruled", []):
         need(("network" in s) != ("link" in s) and 0 < s.get("network", 1) <= 2**30 and s.get("link", 1) > 0, "a schedule is not of one network or one link")
     return uint(2**20 + 1) + listed(r["ruled"], lambda s: uint(s.get("network") or 2**30 + s["link"]) + doubles(s["mw"])) if "ruled" in r else b""
+
+
+def encode_stores(d: Json, r: Json) -> bytes:
+    stores = [g for g in d["generators"] if g["region"] == r["region"] and "mwh" in g]
+    need(stores or "adder_cost" not in r, "a region has an adder_cost, but no store")
+    return uint(2**20 + 2) + series(stores, "gen", "mwh") + doubles(r.get("adder_cost", 0)) if stores else b""
 
 
 def encode_price_parts(d: Json, region: int) -> bytes:
@@ -450,7 +457,8 @@ def leaf(d, r, roster):
     exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
                  + sparse(x.get("links_import_mw", 0)) + sparse(x.get("links_payment", 0)) for x in d["exchanges"] if x["region"] == region]
     own_prices, parts = [g for g in d["generators"] if g["region"] == region and "lmp" in g], encode_price_parts(d, region)
-    digests = (digest("outputs", lists["generators"], encode_ruled(r), series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
+    digests = (digest("outputs", lists["generators"], encode_ruled(r), encode_stores(d, r),
+                      series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"]), encode_awards_and_losses(d, r)),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
