@@ -43,6 +43,9 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 	if err := cmp.Or(err, c.checkSlips(p, a, now)); err != nil {
 		return nil, err
 	}
+	if err := checkNotTooLate(party, p, a, now); err != nil {
+		return nil, err
+	}
 	ledgers, err := c.ledgersFor(p, a)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,11 @@ func readModels(party *folder.Party, p *pool.Pool, now time.Time) (*models, erro
 func (m *models) rosterInForce() *pool.Roster { return m.pool.At(m.held.next - 1).Current() }
 
 func (m *models) fileUnder(r *pool.Roster) *grid.Region {
-	e := r.Member(m.party.Config.Party)
+	return m.fileOf(r.Member(m.party.Config.Party))
+}
+
+// fileOf returns region.json if the folder has no file for an enrolment.
+func (m *models) fileOf(e *pool.Member) *grid.Region {
 	return m.all[max(0, slices.IndexFunc(m.all, func(file *grid.Region) bool { return e != nil && fits(file, e) }))]
 }
 

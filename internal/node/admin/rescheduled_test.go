@@ -130,3 +130,18 @@ func TestAModelCanBeCutAgainForAnEarlierInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestAModelThatCallsOffARetirementIsNotScheduledForAfterIt(t *testing.T) {
+	m := newModeller(t)
+	whole := m.Regions[0]
+	unit, fewer := whole.Gens[1].ID, whole.Clone()
+	fewer.Gens = fewer.Gens[:1]
+	must(0, m.amend(m.recut(fewer, 20), 20, Checks{}))
+
+	pooltest.WantError(t, m.amend(m.recut(whole, 0), 30, Checks{}), "--first-interval 30")
+	back := m.recut(whole, 30)
+	must(0, m.amend(back, 30, Checks{}))
+	if back.Counts(grid.GenKind, unit, 19) || !back.Counts(grid.GenKind, unit, 30) {
+		t.Errorf("the unit's inputs count from %d, want 30", back.Register.Entry(grid.GenKind, unit).InputsFrom)
+	}
+}

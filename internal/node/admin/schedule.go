@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -36,6 +38,33 @@ func checkNotTooSoon(p *pool.Pool, a *pool.Amendment, next *pool.Roster, now tim
 			return fmt.Errorf("%s has cut its model for %s, and some of its inputs would not count until then: give that "+
 				"as --first-interval, or have it run 'tieline pool recut' on its case for the earlier one",
 				m.Party, describeInterval(p, m.NotBefore))
+		}
+	}
+	return nil
+}
+
+// checkNotTooLate declines an operator's own model if that was cut to call off some equipment's going, and would only
+// hold once it has gone. Its inputs from before then would count again. Only the folder shows that, and no enrolment.
+func checkNotTooLate(party *folder.Party, p *pool.Pool, a *pool.Amendment, now time.Time) error {
+	at := slices.IndexFunc(a.Enrol, func(e *pool.Member) bool { return e.Party == party.Config.Party })
+	if at < 0 || a.FirstInterval == 0 || party.Region == nil || leavesPast(p, a) {
+		return nil
+	}
+	m, err := readModels(party, p, now)
+	if err != nil {
+		return err
+	}
+	file, serving := m.fileOf(a.Enrol[at]), m.fileUnder(p.At(a.FirstInterval-1).Current())
+	if a.FirstInterval <= m.held.next || !fits(file, a.Enrol[at]) {
+		return nil
+	}
+	for _, k := range grid.Kinds {
+		for _, piece := range file.Places(k) {
+			comesBack := m.inForce.Has(k, piece.ID) && !serving.Has(k, piece.ID)
+			if comesBack && file.Register.Entry(k, piece.ID).InputsFrom <= m.inForce.Register.Entry(k, piece.ID).InputsFrom {
+				return fmt.Errorf("this model was cut as if %s never left the region, so its old inputs would count when it is back: "+
+					"run 'tieline pool recut' on the case with --first-interval %d", file.Label(k, piece.ID), a.FirstInterval)
+			}
 		}
 	}
 	return nil
