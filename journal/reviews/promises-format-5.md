@@ -33,9 +33,10 @@ The eleven were restated on a copy, which has had no second reader.
 
 ## The record under faults
 
-Each run had 600 buses in 13 regions, the whole market but for stores, three links, and new seeds. No promise was broken.
+Each run had 600 buses in 13 regions, the whole market but for stores, three links, and new seeds. Only P23 was broken, in `refusals`.
+Twice a quorum was lost just after a replica's receipt, and three intervals had no verdict until it was back. That is V1.
 
-| scenario | seed | saved | partial | faults |
+| scenario | seed | saved in time | partial | faults |
 | --- | --- | --- | --- | --- |
 | `chaos` | 5101 | 18 of 18 | 1 | 59 |
 | `chaos-aimed --skip-idle` | 5102 | 18 of 18 | 0 | 22 |
@@ -43,6 +44,8 @@ Each run had 600 buses in 13 regions, the whole market but for stores, three lin
 | `takeovers` | 5104 | 15 of 15 | 0 | 11 |
 | `regions-cut --skip-idle` | 5105 | 16 of 16 | 12 | 15 |
 | `power-cuts` | 5106 | 11 of 11 | 0 | 68 |
+| `refusals` | 5107 | 8 of 15 | 0 | 14 |
+| `old-disks --skip-idle` | 5109 | 13 of 13 | 0 | 18 |
 
 The first three began before the workload was asked for no stores. None was declared, and `hold_minutes` was taken out of the judge's copy of the market.
 Those with `--skip-idle` ran the program with a clock that can be set.
