@@ -17,6 +17,8 @@ type Bandwidth struct {
 	Untold bool
 }
 
+func (b Bandwidth) unlimited() bool { return b.Agent == 0 && b.Replica == 0 }
+
 // toldMbitS is the rate in an agent's configuration, or 0 if there is none.
 func (b Bandwidth) toldMbitS() float64 {
 	const unlimitedMbitS = 10
@@ -70,7 +72,7 @@ type write struct {
 }
 
 func (w *world) newPipe(from, to *node) *pipe {
-	if w.Bandwidth == (Bandwidth{}) {
+	if w.Bandwidth.unlimited() {
 		return nil
 	}
 	return &pipe{from: from, to: to, outbox: outbox.New(max(maxQueueBytes, queueSeconds*w.Bandwidth.Agent), func(_ []byte, fate outbox.Fate) {
@@ -94,7 +96,7 @@ func (w *world) post(l *link, frame []byte) {
 
 // dropCommitted tells a node's outboxes which intervals it holds the outcome of.
 func (w *world) dropCommitted(n *node) {
-	if w.Bandwidth == (Bandwidth{}) {
+	if w.Bandwidth.unlimited() {
 		return
 	}
 	var committed uint64

@@ -24,6 +24,9 @@ var (
 	largeRegion = pool.Agent(1)
 )
 
+// untold lines have no limit, but their agents do not know that. So large reports are still passed on.
+var untold = Bandwidth{Untold: true}
+
 // withLargeRegion is a pool on that grid, with agents on the slowest link that it allows for.
 func withLargeRegion(replicas int, intervals uint64, faults ...Fault) Scenario {
 	s := audited(replicas, intervals, faults...)
@@ -64,7 +67,7 @@ func TestLargeRegionThatIsSlowDoesNotKeepThePoolFromItsRounds(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := withLargeRegion(replicas, 2, from2(0, Slow(Outbound, limits.SlowRegion)))
-		s.Bandwidth, s.Settings.MinRounds, s.Owed = Bandwidth{}, 150, true
+		s.Bandwidth, s.Settings.MinRounds, s.Owed = untold, 150, true
 		play(t, s, allSaved)
 	})
 }
@@ -191,6 +194,6 @@ func TestAgentThatOnlyPretendsToBeSendingCannotUseUpTheInterval(t *testing.T) {
 	})
 	second := Moment{Interval: 2}
 	s := withLargeRegion(5, 2, Fault{At: second, Whom: Agents(0), What: Churner}, Fault{At: second, Whom: Agents(0), What: pretender})
-	s.Bandwidth = Bandwidth{}
+	s.Bandwidth = untold
 	t.Log(play(t, s, carriesOn).Intervals[2].Took())
 }
