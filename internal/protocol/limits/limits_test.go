@@ -221,7 +221,7 @@ func TestALargePoolsDefaultDeadlineHasRoomForItsCentralSolves(t *testing.T) {
 	}
 }
 
-// A cold start's rounds take about as long as one central solve. They once had 2 s after a liar's share, whatever the grid.
+// A cold start's rounds take about as long as one central solve.
 func TestOneBadLeaderLeavesALargeGridTimeForItsRounds(t *testing.T) {
 	roster := withBuses(70_000)
 	roster.Settings.DeadlineMs = limits.DefaultDeadline(roster).Milliseconds()
