@@ -266,7 +266,8 @@ func (b *wholeBack) Solve(pushesMW, paidMW []float64, untilted bool) []market.Br
 	}
 	b.changes, b.untilted = b.linear.Solve(pushes), untilted
 	b.market.Meter.Add(b.linear.TakeWork(), 1)
-	return takeback.Rooms{Rows: slices.Collect(maps.Values(b.rooms)), UsesOf: b.roomsOf, Reprice: b.repriceRooms, Breaches: b.breaches}.Settle(b.movers)
+	rooms, plantOf := slices.Collect(maps.Values(b.rooms)), func(limit int) int { return b.limits[limit].key.Branch }
+	return takeback.Rooms{Rows: rooms, PlantOf: plantOf, UsesOf: b.roomsOf, Reprice: b.repriceRooms, Breaches: b.breaches}.Settle(b.movers)
 }
 
 func (b *wholeBack) SolveTilted(pushesMW, paidMW []float64) { b.Solve(pushesMW, paidMW, false) }
