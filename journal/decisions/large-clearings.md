@@ -74,6 +74,5 @@ The last four had all the changes, and the outside judge passed their 20 interva
 - **An iteration takes 20 to 28 ms, against a floor of 5.5.** No function has a tenth of it, and it waits for memory.
 - **About 50 steps follow a barrier in congestion.** Two dozen limits depend on others but for their relaxations, and each takes two steps to sort out. They are independent, and could go together.
 - **Islands that have losses** are not cleared apart, and take a step each. With 1,490 of them a round takes 300 to 500 steps.
-- **The take-back of a calm whole market** often cannot end a few breaches of offers' prices. It then takes 14 solves where 4 are usual, and ends by taking nothing back. We left its rules alone.
 - **HiGHS is still ahead at 9,000 buses.** On a core each, the median of twelve warm intervals was 0.51 s against 0.27. Of ours, the auction is a fifth. The witness, the last screening,
   the briefs and the audits take 0.2 s, and the leader's screening and checks as much as its auction. So an auction that took no time would leave 1.5 times. HiGHS's own screening, which the comparison leaves out, is 0.2 s.

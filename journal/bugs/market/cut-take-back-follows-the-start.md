@@ -1,28 +1,40 @@
 # A take-back that is cut depends on where the auction started
 
-**Open.** It was found by comparing two programs' dispatches, while [large clearings](../../decisions/large-clearings.md) were made faster.
+**Open in part.** What we measured is cured. A take-back that a plant's own bounds must cut still depends on the start.
+It was found by comparing two programs' dispatches, while [large clearings](../../decisions/large-clearings.md) were made faster.
 
     hard.py 70k+ramps=1+reserves=5+losses=30+curves=64+trip=15 W --seed 90417 --intervals 4
 
-We solved that in one process with `515aba9e`, and again with one line changed, so that a warm round starts from no multipliers, as a new leader's may.
+We solved that with `515aba9e`, and again with warm rounds that start from no multipliers, as a new leader's may. Prices differed by up to $0.17, shadow prices by $0.27 and outputs by 5 kW.
+A leader chooses its start, so it had this choice.
 
-| the largest difference | interval 2 | interval 3 |
-| --- | --- | --- |
-| a bus's price | $0.07 | $0.17 |
-| a shadow price | $0.09 | $0.27 |
-| an output | 3 kW | 5 kW |
-| violations listed | 22 more | 34 more |
+## The cause
 
-The faster auction differs from `515aba9e` by up to $0.20 in those intervals. In the shortage that follows, its prices are the same, and a region's settlement differs by up to $510 an hour.
-A leader chooses its start, so it has this choice. In one calm pair of intervals at 10,000 buses and one at 25,000, the two starts agreed to 10⁻¹¹ MW and in every price.
+Before their take-backs, the two starts' prices agree to 10⁻⁹. Only the rooms' prices differ.
 
-## What we know of the cause
+A unit that offers both regulation and spinning reserve often fills three rooms: its ramp for five minutes, its ramp for ten, and its capacity. Its output and its spinning award are then marginal, and its regulation is at its bound.
+Two marginal bids do not fix three prices. From a cold start the auction left them where regulation is just content, and the least rise of the bus's price passed for a jump.
+We repriced only rooms that had no marginal bid, and each of these has one. So the take-back was cut, in the end to nothing. Full lines magnified the watts and the tilt that stayed.
 
-The two runs price different numbers of rooms. A full room whose bids are all at their ends has a range of right prices, and the auction leaves it at one end of that. In one such round the take-back met 120 to 170 breaches
-of offers' prices. [Repricing the still rooms](../../../internal/power/solver/takeback/rooms.go) left a few. No cut ended those, and after five tries nothing was taken back. Full lines magnify the watts and the tilt that then stay.
+## The cure
 
-We suppose that the rest are in rooms which have a mover, and so are not still, but depend on another room of their plant. We have not confirmed that.
+A take-back may [move a plant's rooms' prices](../../../internal/power/solver/takeback/rooms.go) in any way that none of its marginal bids feels. The rule for rooms with no such bid is a case of that, and is gone.
 
-## A cure to try
+We solved each closing round's market from both starts:
 
-Give the rooms prices that follow from the buses' and the requirements' alone, before the take-back. Or bound each plant's move as a whole, so that its rooms' prices play no part. That would also spare ten of its fourteen solves.
+| | interval 2, before | after | interval 3, before | after |
+| --- | --- | --- | --- | --- |
+| the largest difference in a boundary bus's price | $0.09 | $2 × 10⁻¹⁰ | $0.14 | $8 × 10⁻¹⁰ |
+| the same, in what is taken of a bid | 3 kW | 10⁻¹¹ MW | 5 kW | 2 × 10⁻¹¹ MW |
+| solves in the cold start's take-back | 8 | 2 | 17 | 2 |
+
+In intervals 1 and 4 the starts now agree as closely. `TestATakeBackDoesNotDependOnWhereTheRoomsPricesWereLeft` has the same plant on two buses.
+
+## What is left
+
+- If no prices of its rooms content a plant, the take-back truly crosses a jump, and must be cut. The cut is measured from the prices that the auction left. So it can be deeper than it need be.
+  `TestATakeBackThatAPlantCutsDoesNotDependOnItsRoomsPrices` shows 2.6 W and $0.00003. Full lines could magnify that. None of the four intervals above has such a cut.
+- By reading, a full room that the auction left with no price cannot be given one. That matters only if another bid of the plant is also within the take-back's move of its offer.
+
+To cure both, give the rooms prices that follow from the buses' and the requirements' alone, and have witnesses insist on those. An amount that rounding has left beside its bound must then count as at it:
+the two starts differed by up to 83 marginal bids.
