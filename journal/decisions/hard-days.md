@@ -2,6 +2,7 @@
 
 At `e9d505af` four of the [hard days](../../docs/performance.md) ended in central solves. The solver was changed to cure that, and was tried in one process, by `internal/lab/scale`.
 Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the four no longer disclose their data. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
+[A second timing](#a-second-timing), at the end, has later figures.
 
 ## Method
 
@@ -124,3 +125,107 @@ One run each of `0b5d4b84`, on the same seed and kind of machine, not judged.
 | --- | --- | --- | --- | --- | --- |
 | `forty` | 56.47, **refused** | 12.44 | 22.45 | 118 27 22 57 54 67 | Its first interval still ends in a central solve. The correction did not save it. |
 | `lists` | 24.24 | 7.23 | 11.01 | 370 84 81 96 90 95 | All were saved, with no central solve. `e9d505af` turns this list away. |
+
+## A second timing
+
+Old is `515aba9e`. New is `ef5641fb` (A), or `5bbcdcbb` (B), 17 commits later. **The new program had no refusal and no central solve, and `worst` now runs. Only `breakers` and `cascade` meet all their limits.**
+
+The seed, 302145, was new. The command and the kind of machine are as above. Old and A took turns on one machine, a few rows at a time, and B had another. No answer was judged.
+Apart from these runs, `judge-large` passed four intervals each of the dials of `forty` and `shortage` at 70,000 buses, on seed 550321. Those came from `tieline solve` at `8b31f4be`, and not from drills.
+There was time for one run of most rows, and not for three. `forty-site` was not played. The host was busy for some minutes on each machine: **where it withheld over a tenth, trust only bytes and rounds.**
+
+Seconds for each interval. A star marks a central solve. The warm-up comes before the first opening, and is in no interval. The drill prints it only if it takes over a second.
+
+| row | program | withheld | warm-up: s, MB | 1, cold | 2, calm | 3, calm | 4 | 5 | 6 | rounds | MB in each |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `brief` | old | 0% | | 3.69 | 0.88 | 0.72 | 0.88 | 0.93 | 1.71 | 10 3 2 2 2 3 | 72 17 14 16 15 18 |
+| `brief` | A | **35%** | | 2.54 | 1.09 | 0.90 | 1.10 | 1.08 | 1.17 | 10 3 2 2 2 2 | 31 16 14 14 15 16 |
+| `brief` | B | **29%** | | 2.30 | 0.96 | 0.85 | 1.13 | 1.19 | 1.09 | 10 3 2 2 2 2 | 29 16 14 14 15 15 |
+| `narrow` | A | 0% | | 4.01 | 1.12 | 1.04 | 1.27 | 1.26 | 2.02 | 10 2 2 2 2 4 | 12 4 4 4 5 7 |
+| `breakers` | A | 4% | 4.7, 183 | 4.08 | 1.58 | 1.77 | 2.48 | 2.32 | 1.90 | 10 3 3 3 3 2 | 67 42 42 42 43 32 |
+| `switching` | old | 0% | | 15.41 | 3.10 | 2.10 | 5.20 | 4.57 | 4.81 | 11 3 2 4 3 4 | 314 53 38 74 69 70 |
+| `switching` | A | **26%** | 5.3, 210 | 9.48 | 3.16 | 2.75 | 7.08 | 4.86 | 4.92 | 11 3 2 4 3 4 | 106 59 40 77 61 60 |
+| `switching` | B | **19%** | 5.7, 211 | 8.02 | 2.42 | 1.88 | 5.17 | 3.67 | 4.12 | 11 3 2 4 3 4 | 107 58 39 76 60 60 |
+| `forty` | old | **44%** | | 35.75 | 5.42 | 3.92 | 20.96 | 20.04 | 19.53 | 12 3 2 3 4 4 | 82 17 12 37 40 43 |
+| `forty` | A | **26%** | 3.9, 29 | 17.41 | 3.49 | 2.37 | 7.57 | 8.46 | 10.18 | 11 3 2 3 3 4 | 96 37 24 47 48 56 |
+| `forty` | B | **32%** | 5.7, 29 | 14.77 | 3.86 | 3.42 | 10.98 | 6.19 | 6.43 | 11 3 2 3 3 4 | 96 37 25 47 48 56 |
+| `site` | B | **25%** | 5.7, 209 | 6.63 | 2.07 | 1.64 | 15.61 | 9.38 | 9.72 | 11 3 2 8 2 3 | 111 68 49 208 1026 106 |
+| `shortage` | old | 0% | | 28.24 | 11.32 | 14.04 | 18.28 | 12.21 | 9.99 | 14 5 5 6 3 3 | 441 126 135 178 128 127 |
+| `shortage` | A | 0% | 6.0, 211 | 9.86 | 3.89 | 4.53 | 9.19 | 6.17 | 6.04 | 12 3 3 4 3 3 | 193 89 102 138 146 143 |
+| `congestion` | old | 0% | | 15.28 | 3.29 | 2.12 | 49.92\* | 15.23 | 13.61 | 11 3 2 7 3 3 | 310 57 38 124 64 66 |
+| `congestion` | A | 0% | 5.4, 210 | 6.98 | 2.14 | 1.56 | 15.53 | 9.75 | 7.69 | 11 3 2 6 3 3 | 106 59 39 114 80 80 |
+| `cascade` | A | 0% | 5.2, 210 | 6.59 | 1.94 | 1.54 | 6.44 | 7.99 | 8.88 | 11 3 2 5 5 6 | 106 58 40 118 117 135 |
+| `lists` | A | 1% | 5.1, 210 | 12.30 | 4.38 | 4.36 | 6.40 | 5.76 | 6.76 | 11 3 3 4 3 3 | 157 79 78 91 70 81 |
+| `worst` | A | 0% | 5.3, 31 | 28.29 | 11.41 | 11.24 | 18.45 | 17.99 | 20.47 | 12 3 3 4 4 4 | 169 53 56 76 73 77 |
+
+- **Much of the cold gain is work that moved.** In `congestion` the first interval fell from 15.3 s to 7.0, but to 12.4 with the warm-up. Its bytes, with the warm-up's, are the same.
+- **No honest leader was deposed** in the new program, but the one that `site` cuts off. The old one deposed leaders in 11 of the 18 intervals of `forty`, `shortage` and `congestion`.
+- The old program neither refused nor disclosed in `forty` on this seed, so these runs do not show that its refusal on the other seed is cured.
+- `forty` sends twice the old bytes in a calm interval, and is quicker all the same.
+- The 1,026 MB of `site` agree with what [short audits](short-audits.md) send between intervals, once for an absence.
+- The quiet runs of `shortage` and `congestion` are the only fair pairs.
+
+### Where the time goes now
+
+One traced run of B for each row, with `--intervals 4`, and 1% withheld from the leader at most. The warm-ups took 5.4, 2.2 and 6.8 s. No packet was lost.
+
+| row | interval | rounds | time | limit | distance + bytes + mathematics + syncs | time / limit | limit in two rounds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `switching` | 1 | 11 | 7.14 | 3.73 | 0.54 + 1.51 + 1.66 + 0.03 | 1.9 | 1.23 |
+| | 2 | 3 | 2.11 | 1.14 | 0.19 + 0.65 + 0.28 + 0.02 | 1.9 | 0.74 |
+| | 3 | 2 | 1.71 | 0.92 | 0.15 + 0.52 + 0.24 + 0.02 | 1.9 | 0.84 |
+| | 4 | 4 | 4.61 | 2.11 | 0.24 + 0.85 + 1.00 + 0.02 | 2.2 | 1.08 |
+| `forty` | 1 | 11 | 13.65 | 6.52 | 0.52 + 3.47 + 2.52 + 0.00 | 2.1 | 2.05 |
+| | 2 | 3 | 2.74 | 1.03 | 0.19 + 0.63 + 0.20 + 0.00 | 2.7 | 0.69 |
+| | 3 | 2 | 1.77 | 0.68 | 0.14 + 0.38 + 0.15 + 0.00 | 2.6 | 0.63 |
+| | 4 | 3 | 5.41 | 1.60 | 0.19 + 0.59 + 0.82 + 0.00 | 3.4 | 0.97 |
+| `worst` | 1 | 12 | 29.01 | 13.37 | 0.56 + 8.05 + 4.76 + 0.00 | 2.2 | 5.92 |
+| | 2 | 3 | 11.99 | 4.52 | 0.19 + 2.04 + 2.29 + 0.00 | 2.7 | 2.95 |
+| | 3 | 3 | 11.42 | 4.43 | 0.19 + 1.90 + 2.35 + 0.00 | 2.6 | 2.30 |
+| | 4 | 4 | 27.38 | 11.32 | 0.23 + 4.18 + 6.90 + 0.00 | 2.4 | 6.17 |
+
+The critical path:
+
+| row | interval | distance | lines to agents | lines from agents | lines between replicas | leader's solves | dispatch, checks | agents | replicas' loops | no core | syncs | timers | client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `switching` | 1 | 0.96 | 0.99 | 0.62 | 0.02 | 3.27 | 0.58 | 0.07 | 0.40 | 0.03 | 0.01 | 0.05 | 0.14 |
+| | 2 | 0.30 | 0.47 | 0.23 | 0.04 | 0.53 | 0.14 | 0.02 | 0.15 | 0.00 | 0.02 | 0.15 | 0.05 |
+| | 3 | 0.22 | 0.39 | 0.13 | 0.02 | 0.37 | 0.24 | 0.02 | 0.10 | 0.01 | 0.03 | 0.12 | 0.06 |
+| | 4 | 0.41 | 0.54 | 0.22 | 0.01 | 2.69 | 0.32 | 0.08 | 0.18 | 0.02 | 0.02 | 0.05 | 0.06 |
+| `forty` | 1 | 0.85 | 1.88 | 2.43 | 0.15 | 5.96 | 0.28 | 1.47 | 0.47 | 0.01 | 0.01 | 0.10 | 0.04 |
+| | 2 | 0.23 | 0.27 | 0.56 | 0.09 | 0.54 | 0.16 | 0.53 | 0.25 | 0.00 | 0.01 | 0.07 | 0.04 |
+| | 3 | 0.21 | 0.32 | 0.22 | 0.00 | 0.31 | 0.14 | 0.36 | 0.10 | 0.00 | 0.01 | 0.05 | 0.04 |
+| | 4 | 0.28 | 0.27 | 0.81 | 0.16 | 1.79 | 0.42 | 1.03 | 0.56 | 0.01 | 0.01 | 0.07 | 0.03 |
+| `worst` | 1 | 0.82 | 3.41 | 4.73 | 0.43 | 11.27 | 1.63 | 4.59 | 1.06 | 0.01 | 0.01 | 0.95 | 0.11 |
+| | 2 | 0.21 | 0.81 | 2.38 | 0.37 | 5.01 | 1.19 | 1.29 | 0.48 | 0.00 | 0.01 | 0.16 | 0.08 |
+| | 3 | 0.25 | 0.88 | 1.52 | 0.16 | 5.09 | 1.26 | 1.36 | 0.58 | 0.01 | 0.01 | 0.21 | 0.10 |
+| | 4 | 0.34 | 1.68 | 3.14 | 0.39 | 13.24 | 2.09 | 3.88 | 1.77 | 0.00 | 0.01 | 0.75 | 0.08 |
+
+In interval 4, when half of the agents had finished each phase, when 90% had, and when the last had:
+
+| row | opening reports in | last update out | its answers in | copies out | seals in | confirmations in |
+| --- | --- | --- | --- | --- | --- | --- |
+| `switching` | 0.08 / 0.13 / 0.16 | 3.58 / 3.61 / 3.62 | 3.74 / 3.80 / 3.80 | 4.29 / 4.35 / 4.38 | 4.32 / 4.38 / 4.41 | 4.51 / 4.56 / 4.56 |
+| `forty` | 0.09 / 0.12 / 0.69 | 4.06 / 4.08 / 4.09 | 4.33 / 4.37 / 4.59 | 5.00 / 5.03 / 5.15 | 5.04 / 5.07 / 5.27 | 5.34 / 5.38 / 5.38 |
+| `worst` | 0.15 / 0.21 / 2.02 | 19.28 / 19.30 / 19.32 | 20.16 / 20.25 / 21.52 | 23.82 / 25.58 / 26.23 | 24.02 / 26.00 / 27.10 | 27.17 / 27.29 / 27.29 |
+
+Up to the 90%, the share of the time in percent, as the mean agent's and the leader's:
+
+| row | disk | no core | computing | sending | waits for a line | for distance | for a replica's job | for others |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `switching` | 1; 1 | 4; 0 | 9; 78 | 5; 14 | 9; 5 | 5; 1 | 54; 1 | 12; 0 |
+| `forty` | 0; 1 | 0; 0 | 5; 54 | 3; 13 | 4; 17 | 3; 4 | 45; 6 | 39; 4 |
+| `worst` | 0; 0 | 0; 0 | 2; 66 | 2; 14 | 5; 11 | 1; 1 | 65; 4 | 26; 4 |
+
+| row | the tails, s | who was last | where it lost most |
+| --- | --- | --- | --- |
+| `switching` | 0.14 | various regions | its line 35%, its own work 28%, the replicas' loops 27% |
+| `forty` | 1.71 | the region of 15,475 buses, for 99% of that time | its own work 92% |
+| `worst` | 5.86 | the region of 17,466 buses, for 89% | its own work 56%, sending its report 32% |
+
+- **The leader's solves are now the largest part** of every cold and hard interval: from a third to 58%. Agents compute for under a tenth of a hard one, and mostly wait for the leader.
+- **The ratio flatters `switching`.** The limit counts the solves' processor time, and that of a hard interval rose from 0.26 to 1.00 s. The solves' share of the path rose from 1.15 to 2.69 s.
+  The seeds differ, so that is a lead to follow, and no proof of a loss. Against the earlier limit of 1.46 s the ratio is 3.2, as it was.
+- **With 40 regions the tail is the one large region:** its own work, and its report on 10 Mbit/s.
+- The hard interval of `worst` took 27 s here, against 18 to 20 untraced. The trace, the build and the workload's length all differ, and we did not find which matters.
+- A cold interval still plays 10 to 12 rounds. With two, its limit would be a third to a half of what it is.
