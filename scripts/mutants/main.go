@@ -129,7 +129,8 @@ func build(p *plan, scratch string) (tests []*test, err error) {
 func (t *test) run(limit time.Duration, setting string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, t.binary, "-test.failfast", "-test.run", "^"+t.name+"$")
+	// With a check removed, a loop may take memory without end. That test must fail, and no other job.
+	cmd := exec.CommandContext(ctx, "prlimit", fmt.Sprint("--data=", 12<<30), t.binary, "-test.failfast", "-test.run", "^"+t.name+"$")
 	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), "GOMAXPROCS=2", "TIELINE_LONG_TESTS=race", setting)
 	return cmd.CombinedOutput()
 }
