@@ -229,3 +229,27 @@ Up to the 90%, the share of the time in percent, as the mean agent's and the lea
 - **With 40 regions the tail is the one large region:** its own work, and its report on 10 Mbit/s.
 - The hard interval of `worst` took 27 s here, against 18 to 20 untraced. The trace, the build and the workload's length all differ, and we did not find which matters.
 - A cold interval still plays 10 to 12 rounds. With two, its limit would be a third to a half of what it is.
+
+### Three runs of three rows
+
+Old is `515aba9e` and new is `6625f1a4`, in turn, on seed 302145. These are medians and ranges in seconds, and were not judged. The host withheld 7% at most, but for `site`, which has had no quiet run.
+Neither program had a refusal or a central solve. Two new runs logged a deposal after their last interval, and those logs were not kept.
+
+| row | program | cold | calm | slowest hard | warm-up | runs |
+| --- | --- | --- | --- | --- | --- | --- |
+| brief | old | 3.69 (3.67-3.93) | 0.84 (0.82-0.88) | 1.79 (1.71-1.85) | | 3 |
+| brief | new | 2.16 (2.16-2.21) | 0.78 (0.78-0.81) | 0.92 (0.91-0.98) | 1.1, 1.4, <=1 | 3 |
+| switching | old | 16.78 (16.70-17.20) | 2.59 (2.43-2.81) | 5.57 (5.40-5.63) | | 3 |
+| switching | new | 6.88 (6.72-7.06) | 1.86 (1.80-1.91) | 4.44 (4.25-4.46) | 5.7, 5.8, 6.0 | 3 |
+| forty | old | 21.13 (20.69-21.66) | 3.60 (3.57-3.72) | 11.54 (11.19-12.27) | | 3 |
+| forty | new | 14.05 (13.55-14.21) | 2.46 (2.42-2.48) | 7.01 (6.57-7.06) | 2.0, 2.0, 2.7 | 3 |
+| forty-site | new | 13.87 | 2.35 | 16.37, away 3.76 | 2.4 | 1 |
+| site, 53% withheld | new | 7.26 | 1.80 | 23.80, away 16.18 | 5.4 | 1 |
+
+### A refusal on the worst day
+
+    ../shared/research/e9d505a/limits/hard.py 70k+giant=22+regions=40+breakers=10+named=30000+lost-units=3000+ramps=1+reserves=5+losses=30+storm=30+thin=10+deadline=280 W --seed 550321 --intervals 4
+    tieline solve W --out R
+
+`judge-large` passes the first three intervals of `8b31f4be`, and fails the fourth, which is feasible and was refused: "region 1: an abridged report does not fit the report that it adds to". `6625f1a4` refuses it too, in 73 s for the whole run.
+That is R34. The region has 18,278 buses. By reading, its offers times its monitored lines pass `maxPlacedFactors` in `Report.RestoredWithin`, and the region does not hold its own answer to that bound. This is not confirmed.
