@@ -220,11 +220,11 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 }
 
 func (v *verdict) votes(o *signed.Outcome, voters *pool.Roster) {
-	agents := 0
+	agents := 0.0
 	if o.Confirmed != nil {
-		agents = o.Confirmed.Signers.Count()
+		agents = float64(voters.HalvesIn(o.Confirmed.Signers)) / pool.WholeVote
 	}
-	v.say("  confirmed by %d of %d agents and %d of %d replicas, in turn %d, round %d",
+	v.say("  confirmed by %g of %d agents and %d of %d replicas, in turn %d, round %d",
 		agents, len(voters.Agents), len(o.Receipts), len(voters.Replicas), o.Ballot.Turn, o.Ballot.Round)
 }
 

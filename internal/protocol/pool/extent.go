@@ -18,6 +18,7 @@ type Extents struct {
 	Agents, Replicas int
 	Widest           Extent // each count is the largest of any region's
 	Total            Extent // over the whole pool, with each tie counted at both its ends
+	RoundKeys        int
 	byRegion         map[int]Extent
 }
 
@@ -36,5 +37,5 @@ func (x Extents) including(r *Roster) Extents {
 		x.Widest = x.Widest.widened(e)
 		total = Extent{total.Buses + e.Buses, total.Gens + e.Gens, total.Lines + e.Lines, total.Ties + e.Ties}
 	}
-	return Extents{max(x.Agents, len(r.Agents)), len(r.Replicas), x.Widest, x.Total.widened(total), byRegion}
+	return Extents{max(x.Agents, len(r.Agents)), len(r.Replicas), x.Widest, x.Total.widened(total), max(x.RoundKeys, r.RoundKeys()), byRegion}
 }

@@ -35,11 +35,7 @@ func NewSecret(random io.Reader) (*Secret, error) {
 
 // SecretFromSeed rebuilds the keys that a key file holds.
 func SecretFromSeed(seed [32]byte) *Secret {
-	derive := func(use string) []byte {
-		// Digest would do the same, but leave the seed in a shared buffer.
-		h := sha256.Sum256(append([]byte("tieline/v1/key/"+use+"\x00"), seed[:]...))
-		return h[:]
-	}
+	derive := func(use string) []byte { return deriveKey(seed, use) }
 	return &Secret{
 		Seed:    seed,
 		Link:    ed25519.NewKeyFromSeed(derive("link")),
@@ -47,6 +43,12 @@ func SecretFromSeed(seed [32]byte) *Secret {
 		Seal:    musig.NewSecretKey([32]byte(derive("seal"))),
 		message: ed25519.NewKeyFromSeed(derive("message")),
 	}
+}
+
+func deriveKey(seed [32]byte, use string) []byte {
+	// Digest would do the same, but leave the seed in a shared buffer.
+	h := sha256.Sum256(append([]byte("tieline/v1/key/"+use+"\x00"), seed[:]...))
+	return h[:]
 }
 
 // Key is the public key for single messages, which identifies the generation.

@@ -14,21 +14,22 @@ import (
 
 // A Member is a party's public enrolment, signed by that party.
 type Member struct {
-	Party        Party       `json:"party"`
-	Name         string      `json:"name,omitempty"`
-	Address      string      `json:"address,omitempty"` // a replica's host:port for links
-	API          string      `json:"api,omitempty"`     // the URL of a replica's public API
-	Territory    Territory   `json:"territory,omitzero"`
-	Names        grid.Names  `json:"names,omitzero"`          // of its equipment
-	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
-	Register     Hash        `json:"register,omitzero"`       // see RegisterOf
-	OutsideLinks []LinkLoad  `json:"outside_links,omitempty"` // only with a Register
-	NotBefore    uint64      `json:"not_before,omitempty"`    // likewise: see grid.Register
-	Gateways     Gateways    `json:"gateways,omitzero"`
-	Pledge       *Pledge     `json:"pledge,omitempty"`
-	Keys         Keys        `json:"keys"`
-	Vault        *VaultStart `json:"vault_from,omitempty"` // nil if the region's vault goes on from its newest entry
-	Signature    Signature   `json:"signature"`
+	Party        Party        `json:"party"`
+	Name         string       `json:"name,omitempty"`
+	Address      string       `json:"address,omitempty"` // a replica's host:port for links
+	API          string       `json:"api,omitempty"`     // the URL of a replica's public API
+	Territory    Territory    `json:"territory,omitzero"`
+	Names        grid.Names   `json:"names,omitzero"`          // of its equipment
+	OutsideModel string       `json:"outside_model,omitempty"` // see grid.Outside
+	Register     Hash         `json:"register,omitzero"`       // see RegisterOf
+	OutsideLinks []LinkLoad   `json:"outside_links,omitempty"` // only with a Register
+	NotBefore    uint64       `json:"not_before,omitempty"`    // likewise: see grid.Register
+	Gateways     Gateways     `json:"gateways,omitzero"`
+	Pledge       *Pledge      `json:"pledge,omitempty"`
+	Keys         Keys         `json:"keys"`
+	Standby      *StandbyKeys `json:"standby,omitempty"`
+	Vault        *VaultStart  `json:"vault_from,omitempty"` // nil if the region's vault goes on from its newest entry
+	Signature    Signature    `json:"signature"`
 }
 
 // A Territory is what a region answers for. The roster fixes it, so that no
@@ -131,7 +132,7 @@ func (t *Territory) tie(branch int) (Tie, bool) {
 	return t.Ties[i], true
 }
 
-// Enrol fills in m's keys from secret and signs it, for the pool of this name.
+// Enrol fills in m's keys from secret and signs it, for the pool of this name. If m.Standby is not nil, it fills in those keys too.
 func Enrol(poolName string, m Member, secret *Secret) *Member {
 	return EnrolFrom(poolName, m, secret, nil) // m may be a copy of an enrolment that named an entry
 }
@@ -139,13 +140,16 @@ func Enrol(poolName string, m Member, secret *Secret) *Member {
 // EnrolFrom is Enrol for an agent's new keys, which may name the entry that its vault goes on from.
 func EnrolFrom(poolName string, m Member, secret *Secret, start *VaultStart) *Member {
 	m.Keys, m.Vault = secret.public(poolName, m.Party), start
+	if m.Standby != nil {
+		m.Standby = secret.standbyKeys(poolName, m.Party.ID)
+	}
 	m.Signature = secret.Sign(m.digest())
 	return &m
 }
 
 // Verify checks an enrolment's keys, their proofs and its signature.
 func (m *Member) Verify(poolName string) error {
-	if err := m.Keys.verify(poolName, m.Party); err != nil {
+	if err := cmp.Or(m.Keys.verify(poolName, m.Party), m.verifyStandby(poolName)); err != nil {
 		return fmt.Errorf("%s: %w", m.Party, err)
 	}
 	if !m.Keys.Message.Verify(m.digest(), m.Signature) {
@@ -156,6 +160,9 @@ func (m *Member) Verify(poolName string) error {
 
 func (m *Member) checkShape() error {
 	t := &m.Territory
+	if m.Party.IsStandby() {
+		return errors.New("a standby is enrolled by its region's agent")
+	}
 	if err := cmp.Or(m.checkOwnGateways(), m.checkOutsideLinks()); err != nil {
 		return err
 	}
@@ -224,8 +231,8 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
 	hasVault, hasLinks, hasGateways := m.Vault != nil, len(m.Territory.Links) > 0, len(m.Gateways.Loads) > 0
-	hasPledge, hasRegister := m.Pledge != nil, !m.Register.IsZero()
-	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways, &hasPledge, &hasRegister)
+	hasPledge, hasRegister, hasStandby := m.Pledge != nil, !m.Register.IsZero(), m.Standby != nil
+	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways, &hasPledge, &hasRegister, &hasStandby)
 	if hasVault {
 		wire.Ref(c, &m.Vault)
 	}
@@ -248,6 +255,9 @@ func (m *Member) codeSigned(c *wire.Coder) {
 		if m.Register.IsZero() {
 			c.Fail("an empty digest of the register is not left out")
 		}
+	}
+	if hasStandby {
+		wire.Ref(c, &m.Standby)
 	}
 	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
 		codeText(c, &m.OutsideModel)

@@ -15,9 +15,10 @@ type Role uint8
 const (
 	ReplicaRole Role = iota + 1
 	AgentRole
+	StandbyRole // the second copy of a region's agent: see standby.go
 )
 
-// A Party is a replica, numbered from 1, or the agent of a region.
+// A Party is a replica, numbered from 1, or one copy of a region's agent.
 type Party struct {
 	Role Role
 	ID   int
@@ -29,6 +30,20 @@ func Replica(id int) Party { return Party{ReplicaRole, id} }
 // Agent names the agent of a region.
 func Agent(region int) Party { return Party{AgentRole, region} }
 
+// Standby names the second copy of a region's agent.
+func Standby(region int) Party { return Party{StandbyRole, region} }
+
+// IsStandby reports whether p is such a copy.
+func (p Party) IsStandby() bool { return p.Role == StandbyRole }
+
+// Member is the party whose enrolment lists p, and that answers for what p signs.
+func (p Party) Member() Party {
+	if p.IsStandby() {
+		return Agent(p.ID)
+	}
+	return p
+}
+
 // IsReplica reports whether p is a replica rather than an agent.
 func (p Party) IsReplica() bool { return p.Role == ReplicaRole }
 
@@ -38,17 +53,20 @@ func (p Party) Compare(q Party) int {
 }
 
 func (p Party) String() string {
-	if p.IsReplica() {
+	switch p.Role {
+	case ReplicaRole:
 		return "replica-" + strconv.Itoa(p.ID)
+	case StandbyRole:
+		return "standby-" + strconv.Itoa(p.ID)
 	}
 	return "agent-" + strconv.Itoa(p.ID)
 }
 
-// ParseParty reads "replica-N" or "agent-N".
+// ParseParty reads "replica-N", "agent-N" or "standby-N".
 func ParseParty(text string) (Party, error) {
 	_, number, _ := strings.Cut(text, "-")
 	if id, err := strconv.Atoi(number); err == nil && id > 0 {
-		for _, p := range []Party{Replica(id), Agent(id)} {
+		for _, p := range []Party{Replica(id), Agent(id), Standby(id)} {
 			if p.String() == text {
 				return p, nil
 			}
@@ -67,7 +85,7 @@ func (p *Party) UnmarshalText(text []byte) (err error) {
 func (p *Party) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Role)
 	wire.Uint(c, &p.ID)
-	if p.Role != ReplicaRole && p.Role != AgentRole || p.ID == 0 {
+	if p.Role < ReplicaRole || p.Role > StandbyRole || p.ID == 0 {
 		c.Fail("no such party")
 	}
 }

@@ -7,7 +7,9 @@ import (
 )
 
 func TestVotersAreCountedByTheirHalves(t *testing.T) {
-	v := Voters{All: []Voter{{Agent(1), 0, 2}, {Agent(2), 1, 1}, {Agent(3), 2, 1}, {Agent(4), 3, 2}}, Needed: 5}
+	v := Voters{All: []Voter{
+		{Party: Agent(1), Halves: 2}, {Party: Agent(2), Halves: 1}, {Party: Agent(3), Halves: 1}, {Party: Agent(4), Halves: 2},
+	}, Needed: 5}
 	for _, c := range []struct {
 		numbers         [4]uint64
 		quorum, inEvery uint64

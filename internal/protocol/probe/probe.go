@@ -89,8 +89,8 @@ func (p *Prober) Heard(from pool.Party, number uint64, progress signed.Progress,
 	}
 }
 
-// Count sees which probes have passed, given the replica's own progress.
-func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own signed.Progress, memory Memory) {
+// Count sees which probes have passed, given the replica's own progress. agents are its roster's ProbeVoters.
+func (p *Prober) Count(now time.Duration, r *pool.Roster, agents pool.Voters, self pool.Party, own signed.Progress, memory Memory) {
 	if p.passed == p.newest {
 		p.waitingSince = now
 		return
@@ -120,7 +120,6 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 	majority := func(least Memory) uint64 { return replicas(r.Majority(), least) }
 	passed := min(replicas(len(r.Replicas), Blank), majority(Kept))
 	if p.agentsAsked > max(passed, p.passed) {
-		agents := r.Voters()
 		quorum := agents.Reached(echoed(Kept))
 		byAgents := min(quorum, majority(Blank))
 		// Disks that look whole are not old if they are anchored, or if every quorum has an agent that agrees with them.

@@ -25,7 +25,7 @@ func hear(p *Prober, number uint64, at signed.Progress, voters ...pool.Party) {
 }
 
 func passes(p *Prober, own signed.Progress) bool {
-	p.Count(0, roster, pool.Replica(1), own, Kept)
+	p.Count(0, roster, roster.Voters(), pool.Replica(1), own, Kept)
 	return p.Passed() == p.Newest()
 }
 
@@ -153,7 +153,7 @@ func TestBlankVotersCountOnlyBesideReplicasThatHaveKeptTheirState(t *testing.T) 
 		for i, memory := range c.agents {
 			p.Heard(quorum[i], p.Newest(), here, memory)
 		}
-		p.Count(0, roster, pool.Replica(1), here, c.replicas[0])
+		p.Count(0, roster, roster.Voters(), pool.Replica(1), here, c.replicas[0])
 		if passed := p.Passed() == p.Newest(); passed != c.want || p.Admits(p.Newest()) != c.want {
 			t.Errorf("with replicas %v and agents %v, want %t", c.replicas, c.agents, c.want)
 		}

@@ -19,7 +19,7 @@ type Recipients struct {
 	Shares    []SingleShare // of the others
 }
 
-// A SingleShare is the share of the agent at an index in the roster.
+// A SingleShare is the share of the key at an index in the RoundGroup.
 type SingleShare struct {
 	Index int
 	Share bls.Share
@@ -41,7 +41,7 @@ func (rs *Recipients) Genuine(p *pool.Pool, h *Header) (genuine Recipients) {
 		shares[s.Index] = s.Share
 	}
 	_, singly, _ := group.Aggregate(digest[:], shares)
-	for index := range r.Agents {
+	for index := range r.RoundKeys() {
 		if singly.Has(index) {
 			genuine.Shares = append(genuine.Shares, SingleShare{index, shares[index]})
 		}
@@ -58,16 +58,17 @@ func (rs *Recipients) Regions(p *pool.Pool, h *Header) (regions []int) {
 	if err != nil {
 		return nil
 	}
-	genuine, signers := rs.Genuine(p, h), bls.NewBitmap(len(r.Agents))
+	genuine, signers := rs.Genuine(p, h), bls.NewBitmap(r.RoundKeys())
 	for _, s := range genuine.Shares {
 		signers.Set(s.Index)
 	}
-	for index := range r.Agents {
+	for index := range r.RoundKeys() {
 		if signers.Has(index) || genuine.Aggregate != nil && genuine.Aggregate.Signers.Has(index) {
-			regions = append(regions, r.Region(index))
+			regions = append(regions, r.KeyHolder(index).ID)
 		}
 	}
-	return regions
+	slices.Sort(regions)
+	return slices.Compact(regions)
 }
 
 // With returns the signatures of both, and reports whether the other's name any more agents. It checks none, and
@@ -96,7 +97,7 @@ func (rs *Recipients) With(other *Recipients) (both Recipients, more bool) {
 
 func (rs *Recipients) Code(c *wire.Coder) {
 	wire.Optional(c, &rs.Aggregate)
-	wire.List(c, &rs.Shares, pool.MaxAgents)
+	wire.List(c, &rs.Shares, pool.MaxRoundKeys)
 }
 
 func (s *SingleShare) Code(c *wire.Coder) {

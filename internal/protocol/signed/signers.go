@@ -17,7 +17,7 @@ func CodeSigners(c *wire.Coder, signers *bls.Bitmap) {
 	if !c.Decoding() {
 		return
 	}
-	for i := 0; i < len(packed) && len(*signers) <= pool.MaxAgents/8; i++ {
+	for i := 0; i < len(packed) && len(*signers) <= pool.MaxRoundKeys/8; i++ {
 		if packed[i] != 0xff || i+1 == len(packed) {
 			*signers = append(*signers, packed[i])
 		} else {
