@@ -36,6 +36,8 @@ const (
 	Sealed    EventKind = "sealed"   // it passed, and the agent gave its share of the seal
 	Confirmed EventKind = "confirmed"
 	Withdrew  EventKind = "withdrew" // from an interval that its clock says is not open
+	Claimed   EventKind = "claimed"  // the right to speak for its region; Detail says why
+	Yielded   EventKind = "yielded"  // that right, to its other copy
 	LeftOut   EventKind = "left_out" // of a saved dispatch; Detail has what the agent knows of the cause
 )
 

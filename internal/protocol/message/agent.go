@@ -68,6 +68,10 @@ type AgentStatus struct {
 	Skeletons []pool.Hash
 	// Preparing says that it has yet to study the newest of those, or is writing to its vault between intervals.
 	Preparing bool
+
+	// These are for a region with a standby.
+	Seated bool   // the agent is the standby, and holds an outcome that seats it
+	Run    uint64 // in which it claims or speaks, or 0 while it follows
 }
 
 // Blank reports whether the agent knows that it may have forgotten its votes, and has yet to catch up.
@@ -160,7 +164,14 @@ func (s *AgentStatus) Code(c *wire.Coder) {
 	wire.Uint(c, &s.LineMbitS)
 	wire.Uint(c, &s.Acted)
 	c.Bool(&s.Withdraws)
-	c.Flags(&s.LacksStarts, &s.Preparing)
+	hasRun := s.Run != 0
+	c.Flags(&s.LacksStarts, &s.Preparing, &s.Seated, &hasRun)
+	if hasRun {
+		wire.Uint(c, &s.Run)
+	}
+	if hasRun && s.Run == 0 {
+		c.Fail("a run of 0 is not left out")
+	}
 	wire.List(c, &s.Skeletons, limits.SkeletonsHeld)
 }
 

@@ -24,7 +24,7 @@ type library struct {
 	dispatchStore *history.DispatchStore
 	absence       *absence
 	clock         *timer.Clock
-	link          func(region int) *link
+	linkTo        func(pool.Party) *link
 
 	skeletons rounds.Skeletons
 	surveys   rounds.Surveys
@@ -32,6 +32,9 @@ type library struct {
 	expected   []*signed.Report // see expect
 	expectedIn uint64           // the last interval in which there were any
 }
+
+// link is that to a region's speaker.
+func (lib *library) link(region int) *link { return lib.linkTo(lib.it.swap(pool.Agent(region))) }
 
 // problem looks up some inputs that this replica holds, with the updates that their reports answer.
 func (lib *library) problem(inputs signed.Inputs) (p rounds.Problem, missing []pool.Hash) {

@@ -52,8 +52,8 @@ func (c *retransmitter) answerLulls() {
 
 // quietSince is the newest probe that a quorum of the agents have echoed with no round of the open interval signed.
 func (c *retransmitter) quietSince() uint64 {
-	return c.it.roster.Voters().Reached(func(voter pool.Party) uint64 {
-		s := &c.link(voter.ID).agentStatus
+	return c.it.roster.VotersAfter(c.it.seatedBy).Reached(func(voter pool.Party) uint64 {
+		s := &c.linkTo(voter).agentStatus
 		quiet := s.Committed+1 < c.it.number || s.Committed+1 == c.it.number && s.Signed == 0
 		switch {
 		case s.Blank(): // it does not know what it has signed
@@ -72,8 +72,8 @@ func (c *retransmitter) canvass() {
 		needed = max(needed, q.probe)
 	}
 	status := &message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.AskAgentsFor(needed)}
-	for _, agent := range c.it.roster.Agents {
-		if l := c.link(agent.Party.ID); l.connected && l.agentStatus.Echo != status.Probe {
+	for _, agent := range c.it.roles() {
+		if l := c.linkTo(c.it.swap(agent.Party)); l.connected && l.agentStatus.Echo != status.Probe {
 			c.out.Post(agent.Party, status)
 		}
 	}

@@ -106,9 +106,9 @@ func (l *leader) vouch(rd *rounds.Round) {
 // postVouch is for the agents whose signature on a round has yet to come.
 func postVouch(it *interval, rd *rounds.Round, out *Output) {
 	word := &message.Vouch{Header: rd.Digest}
-	for index := range it.roster.Agents {
-		if rd.Shares.Wants(index) {
-			out.Post(it.agent(index), word)
+	for _, role := range it.roles() {
+		if rd.Shares.Wants(it.voter(it.swap(role.Party)).Key) {
+			out.Post(role.Party, word)
 		}
 	}
 }

@@ -15,18 +15,18 @@ type recency struct {
 	probed, probe uint64 // the nonce that is being answered, and its probe or 0
 }
 
-func (c *retransmitter) onRecency(region int, m *message.Recency) {
-	q := &c.link(region).recency
+func (c *retransmitter) onRecency(from pool.Party, m *message.Recency) {
+	q := &c.linkTo(from).recency
 	q.heard = m.Nonce
 	if q.probe == 0 {
 		q.probed, q.probe = m.Nonce, c.prober.Start()
-		c.asking = append(c.asking, region)
+		c.asking = append(c.asking, from)
 	}
 }
 
 func (c *retransmitter) answerRecencies() {
-	c.asking = slices.DeleteFunc(c.asking, func(region int) bool {
-		q := &c.link(region).recency
+	c.asking = slices.DeleteFunc(c.asking, func(from pool.Party) bool {
+		q := &c.linkTo(from).recency
 		if !c.self.active() || !c.prober.Admits(q.probe) {
 			return false
 		}
@@ -39,7 +39,7 @@ func (c *retransmitter) answerRecencies() {
 		if own.Locked != (signed.Ballot{}) {
 			answer.Newest++
 		}
-		c.out.Post(pool.Agent(region), answer)
+		c.out.Post(c.it.swap(from), answer)
 		q.probe = 0
 		return true
 	})

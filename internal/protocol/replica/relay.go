@@ -95,7 +95,11 @@ func (g *gossip) worthRelaying(rep *rounds.Report) bool {
 }
 
 func (g *gossip) relayShares(p *peer, rd *rounds.Round, indices []int) {
-	m := message.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(indices)}
+	var keys []int
+	for _, index := range indices {
+		keys = append(keys, g.it.speakersKey(index))
+	}
+	m := message.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(keys)}
 	for _, index := range indices {
 		if share, ok := rd.Seal.Share(index); ok && p.party == g.self.leader() {
 			m.Seals = append(m.Seals, message.SealShare{Region: g.it.roster.Region(index), Share: share})
@@ -129,7 +133,7 @@ func (in *receiver) onRelay(p *peer, m *message.Relay) {
 func (in *receiver) takeSigners(p *peer, rd *rounds.Round, signed *signed.Aggregate) (good bool) {
 	var awaited []int
 	for index := range in.it.roster.Agents {
-		if signed != nil && signed.Signers.Has(index) && in.it.awaitsShare(rd, index) {
+		if signed != nil && signed.Signers.Has(in.it.speakersKey(index)) && in.it.awaitsShare(rd, index) {
 			awaited = append(awaited, index)
 		}
 	}

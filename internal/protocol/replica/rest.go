@@ -41,7 +41,7 @@ func (r *Replica) stir() {
 func (r *Replica) repeats(from pool.Party, m message.Message) bool {
 	switch m := m.(type) {
 	case *message.AgentStatus:
-		l := r.retransmitter.links[from.ID]
+		l := r.retransmitter.links[from]
 		if l == nil {
 			return false
 		}

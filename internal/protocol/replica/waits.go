@@ -70,7 +70,7 @@ func (r *Replica) poll() poll {
 	everyone := func(int) bool { return true }
 	switch {
 	case it.liveLock() != nil:
-		return poll{waits.Confirmation, everyone, r.committer.hasVote}
+		return poll{waits.Confirmation, everyone, func(index int) bool { return r.committer.hasVote(it.speaker(index)) }}
 	case rd == nil:
 		return poll{waits.Opening, everyone, func(index int) bool { return it.reports.Newest(index) != nil }}
 	case rd.Draft() != nil:

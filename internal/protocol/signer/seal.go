@@ -3,6 +3,7 @@ package signer
 import (
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -66,6 +67,9 @@ func (a *Agent) Seal(h *signed.Header, head *dispatch.Head) (musig.Share, error)
 	a.sealed[h.Digest()] = err == nil
 	return share, err
 }
+
+// HasSealed reports whether the agent has sealed the dispatch of the header with this digest.
+func (a *Agent) HasSealed(header pool.Hash) bool { return a.sealed[header] }
 
 // Decline erases the nonce that a dispatch would use.
 func (a *Agent) Decline(head *dispatch.Head) {

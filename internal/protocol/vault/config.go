@@ -14,6 +14,7 @@ type Config struct {
 	Version  int       // of the newest roster
 	Replicas []int
 	Regions  []int          // in rising order
+	Standbys map[int]bool   // the regions that have one
 	Former   []int          // the regions that have left
 	Tenures  map[int]Tenure // zero for a founder whose vault has never been given a new start
 	// Quorums has one for each roster, from that version to the newest. Those that have since left are neither listed nor needed.
@@ -52,6 +53,10 @@ func NewConfig(p *pool.Pool, self pool.Party, beat time.Duration, sign func(Sign
 		Pool: p.Fingerprint(), Version: newest.Version, Replicas: ids(newest.Replicas), Regions: ids(newest.Agents),
 		Tenures: tenures(p), Beat: beat, Period: settings.Period(), QuotaBytes: settings.QuotaBytes(),
 		Sign: sign, Era: uint64(max(len(p.Eras(self)), 1) - 1),
+	}
+	cfg.Standbys = map[int]bool{}
+	for _, m := range newest.Standbys {
+		cfg.Standbys[m.Party.ID] = true
 	}
 	hasLeft := func(party pool.Party) bool { return newest.Member(party) == nil }
 	for _, a := range p.Amendments {

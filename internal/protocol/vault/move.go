@@ -9,9 +9,10 @@ package vault
 
 // A Copy says which of an agent's copies a writer belongs to.
 type Copy struct {
-	Term   uint64
-	Moving bool // it is a standby that has been told to take over, and has no term yet
-	Copied bool // a standby has been made of it
+	Term    uint64
+	Moving  bool // it is a standby that has been told to take over, and has no term yet
+	Standby bool // it is the one that the roster lists as such: see copies.go
+	Copied  bool // a standby has been made of it
 }
 
 // HasStandby reports whether another copy may take over from this one. One that has taken over has left such a copy behind.
@@ -19,7 +20,7 @@ func (c Copy) HasStandby() bool { return c.Copied || c.Term != 0 }
 
 // term is 0 for a standby's claim. That names its own run as its term, but only so that the replicas take it.
 func (n Note) term() uint64 {
-	if n.Seq == 0 && n.Term == n.Run {
+	if n.Seq == 0 && n.Term == n.Run || n.Term == standbyTerm {
 		return 0
 	}
 	return n.Term
@@ -29,7 +30,7 @@ func (n Note) term() uint64 {
 // A retired key has no say in that.
 func (s *shelf) supersedes(era, term uint64) bool {
 	later := func(n Note) bool { return n.era() >= era && n.term() > term }
-	return later(s.claim) || later(s.head)
+	return (later(s.claim) || later(s.head)) && !s.cfg.Standbys[s.region]
 }
 
 // Copy is the writer's. The agent's folder must have its term before anything that the writer has signed leaves.

@@ -14,11 +14,11 @@ func TestOnlyAFinishedMoveUnderAPresentKeySupersedesACopy(t *testing.T) {
 		era, term  uint64
 		superseded bool
 	}{
-		"a write after a move":     {shelf{head: Note{Stamp: Stamp{run, 1}, Term: run}}, 1, 0, true},
-		"a later run's claim":      {shelf{claim: Note{Stamp: Stamp{Run: run + 1}, Term: run}}, 0, run - 1, true},
-		"the copy's own write":     {shelf{head: Note{Stamp: Stamp{run, 1}, Term: run}}, 1, run, false},
-		"a move that was given up": {shelf{claim: Note{Stamp: Stamp{Run: run}, Term: run}}, 1, 0, false},
-		"a write under an old key": {shelf{head: Note{Stamp: Stamp{run, 1}, Term: run}}, 2, 0, false},
+		"a write after a move":     {shelf{cfg: new(Config), head: Note{Stamp: Stamp{run, 1}, Term: run}}, 1, 0, true},
+		"a later run's claim":      {shelf{cfg: new(Config), claim: Note{Stamp: Stamp{Run: run + 1}, Term: run}}, 0, run - 1, true},
+		"the copy's own write":     {shelf{cfg: new(Config), head: Note{Stamp: Stamp{run, 1}, Term: run}}, 1, run, false},
+		"a move that was given up": {shelf{cfg: new(Config), claim: Note{Stamp: Stamp{Run: run}, Term: run}}, 1, 0, false},
+		"a write under an old key": {shelf{cfg: new(Config), head: Note{Stamp: Stamp{run, 1}, Term: run}}, 2, 0, false},
 	} {
 		if c.shelf.supersedes(c.era, c.term) != c.superseded {
 			t.Error(name)

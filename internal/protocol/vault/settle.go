@@ -92,6 +92,7 @@ func (s *settler) amend() {
 	s.unsettled = nil
 	for _, d := range s.desks.all {
 		d.listed, d.echoes = d.settled, echoes{newest: d.echoes.newest}
+		d.standbyEchoes = echoes{newest: d.standbyEchoes.newest}
 	}
 }
 
@@ -104,7 +105,7 @@ func (s *settler) held() (t Ticks) {
 
 func (s *settler) want(d *desk) { s.wanted = s.wanted || d.listed.Before(d.row().top()) }
 
-func (s *settler) onEcho(d *desk, m *Marks) { d.echoes.newest, s.news = *m, true }
+func (s *settler) onEcho(e *echoes, m *Marks) { e.newest, s.news = *m, true }
 
 // hold keeps an inventory, if the replica has all its notes or later ones. Any replica that
 // is given those can then hold it too, under this roster or any later one.
@@ -196,6 +197,7 @@ func (s *settler) echoedTick() uint64 {
 	held := s.held()
 	for _, d := range s.desks.all {
 		d.echoes.count(s.cfg.Version, held, s.self)
+		d.standbyEchoes.count(s.cfg.Version, held, s.self)
 	}
 	since := s.caughtUp
 	if s.refilling() { // it counts as faulty anyway
@@ -204,7 +206,7 @@ func (s *settler) echoedTick() uint64 {
 	echoed := uint64(math.MaxUint64)
 	for _, q := range s.cfg.Quorums(since) {
 		if q.Needed > 0 {
-			echoed = min(echoed, q.Reached(func(p pool.Party) uint64 { return s.desks.byRegion[p.ID].echoes.counted }))
+			echoed = min(echoed, q.Reached(func(p pool.Party) uint64 { return s.desks.byRegion[p.ID].echoesOf(p).counted }))
 		}
 	}
 	return echoed
@@ -249,8 +251,11 @@ func (s *settler) tell(now time.Time) {
 	s.urged = false
 	marks := marksOf(s.cfg.Version, s.told)
 	for _, region := range s.cfg.Regions {
-		if needs(s.desks.byRegion[region].echoes.newest) {
-			s.out.post(pool.Agent(region), &marks)
+		d := s.desks.byRegion[region]
+		for _, to := range d.copies() {
+			if needs(d.echoesOf(to).newest) {
+				s.out.post(to, &marks)
+			}
 		}
 	}
 }

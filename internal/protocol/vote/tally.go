@@ -27,10 +27,10 @@ func NewTally(roster *pool.Roster, digest pool.Hash) *Tally {
 	return &Tally{roster: roster, digest: digest, shares: map[int]bls.Share{}, spoiled: map[int]bool{}}
 }
 
-// Add takes the share of the agent at an index. An agent whose share was found
+// Add takes the share of the key at an index in the RoundGroup. An agent whose share was found
 // bad gets no second try, so it cannot keep the tally busy.
 func (t *Tally) Add(index int, share bls.Share) {
-	if !t.spoiled[index] {
+	if t.roster.HalvesOf(index) > 0 && !t.spoiled[index] {
 		t.shares[index] = share
 	}
 }
@@ -47,7 +47,7 @@ func (t *Tally) Received() *signed.Recipients {
 // Wants reports whether a share from this index would still be of use.
 func (t *Tally) Wants(index int) bool {
 	_, given := t.shares[index]
-	return t.aggregate == nil && !given && !t.spoiled[index]
+	return t.aggregate == nil && !given && !t.spoiled[index] && t.roster.HalvesOf(index) > 0
 }
 
 // Sum adds up the shares that have come from some indices, for a peer to check. It

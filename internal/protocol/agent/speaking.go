@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/vault"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// In a region with a standby both copies vote, but only the one with the newest claim on the vault takes inputs, reports
+// and seals. That is the speaker, and the other is the follower. This file says when a follower claims. A claim at the wrong
+// time costs only time, since no vote moves with it: see record.go. model/moving searches these rules.
+
+// speaking is what a copy holds to decide that.
+type speaking struct {
+	silences [pool.MaxReplicas + 1]silence
+	plea     message.Plea  // the newest that has been verified
+	ordered  bool          // see TakeOver
+	failedIn uint64        // the last interval in which it had a feed, and yet had to plead
+	heardAt  time.Duration // when any replica last sent anything
+	plead    timer.Timer
+}
+
+// A silence is a replica's word that it does not hear a run. The replica repeats it for as long as it is true.
+type silence struct {
+	run   uint64
+	until time.Duration
+}
+
+// isPaired reports whether the roster lists a standby for the region.
+func (a *Agent) isPaired() bool { return a.pool.Current().HasStandby(a.self.ID) }
+
+// isSeated reports whether this copy votes. A first copy always does.
+func (a *Agent) isSeated() bool { return a.signer.Voter(a.signer.Party()).Halves > 0 }
+
+func (a *Agent) isSeatedStandby() bool { return a.signer.Party().IsStandby() && a.isSeated() }
+
+func (a *Agent) follows() bool { return a.isPaired() && a.vault.writer.Phase() == vault.Idle }
+
+// TakeOver has a follower claim as soon as no interval is open, and again until it speaks.
+func (a *Agent) TakeOver() { a.speaking.ordered = true }
+
+func (a *Agent) onWatch(replica int, m *message.Watch) error {
+	s, run := &a.speaking, a.vault.writer.Compare(replica, m.Claim)
+	s.silences[replica] = silence{}
+	if m.Silent {
+		s.silences[replica] = silence{m.Claim.Run, a.clock.Running + 2*limits.Retry + limits.InFlight}
+	}
+	p, own := m.Plea, a.pool.Current().Member(a.self)
+	if p == nil || own == nil || p.Run != run || !p.Covers(a.inbox.number) || *p == s.plea {
+		return nil
+	}
+	if !own.Keys.Message.Verify(p.Digest(a.pool.Fingerprint()), p.Signature) {
+		return errors.New("the plea that it passes on is not the region's")
+	}
+	s.plea = *p
+	return nil
+}
+
+// mayClaim is for a copy whose writer is Idle. It gives the reason, if the region has a standby.
+func (a *Agent) mayClaim() (why string, may bool) {
+	s := &a.speaking
+	switch {
+	case a.signer.Party().IsStandby() && !a.isSeated():
+		return "", false
+	case !a.isPaired():
+		return "", true
+	case a.speakerIsSilent():
+		return "most replicas do not hear the speaker", true
+	case s.ordered && a.isBetweenIntervals():
+		return "it was told to", true
+	}
+	pleads := s.plea.Run != 0 && s.plea.Run == a.vault.writer.Newest() && s.plea.Covers(a.inbox.number)
+	return "the speaker cannot bid", pleads && a.isFed() && s.failedIn != a.inbox.number
+}
+
+func (a *Agent) speakerIsSilent() bool {
+	roster, silent := a.pool.Current(), 0
+	for _, s := range a.speaking.silences {
+		if s.run == a.vault.writer.Newest() && a.clock.Running < s.until {
+			silent++
+		}
+	}
+	return silent >= roster.Majority()
+}
+
+func (a *Agent) isBetweenIntervals() bool {
+	settings := a.pool.Current().Settings
+	due := !settings.OnDemand() && !a.clock.Wall.Before(settings.Opening(a.inbox.number))
+	return a.signer.Rejoined() && !due && a.inbox.lastShown.IsZero() && a.inbox.lock == nil
+}
+
+func (a *Agent) isFed() bool { return a.cfg.Fed == nil || a.cfg.Fed(a.inbox.number) }
+
+// claim begins a new run, if it is time to.
+func (a *Agent) claim() {
+	why, may := a.mayClaim()
+	if !may || !a.vault.claim.Due(a.clock.Running, limits.Retry) {
+		return
+	}
+	a.vault.writer.Claim(a.clock.Wall)
+	if a.isPaired() {
+		a.event(machine.Event{Kind: machine.Claimed, Interval: a.inbox.number, Detail: why})
+	}
+}
+
+// plead has a speaker that cannot bid say so.
+func (a *Agent) plead() {
+	s := &a.speaking
+	s.ordered = s.ordered && !a.vault.writing
+	if !a.isPaired() || a.follows() || !a.cannotBid() || !s.plead.Due(a.clock.Running, limits.Retry) {
+		return
+	}
+	if a.isFed() {
+		s.failedIn = a.inbox.number
+	}
+	a.line.broadcast(a.signer.Plead(a.vault.writer.Run(), a.inbox.number))
+}
+
+// cannotBid reports whether the speaker reaches too few replicas to confirm a write, hears none in an open
+// interval, or has not opened one that is due.
+func (a *Agent) cannotBid() bool {
+	roster := a.pool.Current()
+	wait := limits.TimingOf(roster).Takeover()
+	if a.vault.writer.Stalled(a.clock.Wall, wait) {
+		return true
+	}
+	if a.interval != nil {
+		return a.clock.Since(max(a.speaking.heardAt, a.interval.begun)) >= wait
+	}
+	if !a.vault.writing || roster.Settings.OnDemand() {
+		return false
+	}
+	age := a.clock.Wall.Sub(roster.Settings.Opening(a.inbox.number))
+	return wait <= age && age < roster.Settings.Deadline() && a.clock.Since(a.vault.heldSince) >= wait
+}
+
+// onOutline keeps a round for a follower to vote on. A speaker takes none, or a liar could have it sign a round
+// in outline and so not with its own share.
+func (a *Agent) onOutline(from int, m *message.Outline) error {
+	roster, _, err := a.inspect(&m.Header)
+	if roster == nil || !a.follows() {
+		return err
+	}
+	if err := m.Check(); err != nil {
+		return err
+	}
+	for _, known := range a.inbox.outlines {
+		if known != nil && known.header == m.Header {
+			a.repeatAnswer(from, known)
+			a.inbox.outlines[from] = known
+			return nil
+		}
+	}
+	a.inbox.outlines[from] = &delivery{header: m.Header, digest: m.Header.Digest(), first: true, outline: m}
+	return nil
+}

@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+// following returns a first copy that has been shown its standby's claim, and that claim.
+func following(t *testing.T) (*bench, vault.Note) {
+	b := startedIn(t, pooltest.New(4, 3, pooltest.WithStandby))
+	b.admit()
+	claim := b.standbysClaim(7)
+	b.send(1, &message.Watch{Claim: claim})
+	return b, claim
+}
+
+func (b *bench) standbysClaim(run uint64) vault.Note {
+	claim := vault.Note{Region: 1, Stamp: vault.Stamp{Run: run}, Term: 1}
+	claim.Signature = b.keys[0].Sign(vault.Digest(b.p.Pool.Fingerprint(), claim))
+	return claim
+}
+
+func (b *bench) claims(from int, m *message.Watch) bool {
+	b.send(from, m)
+	return b.notes(machine.Claimed)
+}
+
+func TestAFollowerClaimsOnlyOnAMajoritysFreshWordAboutTheNewestRun(t *testing.T) {
+	b, claim := following(t)
+	silent := &message.Watch{Claim: claim, Silent: true}
+	for range 2 {
+		if b.claims(1, silent) {
+			t.Fatal("one replica is believed")
+		}
+	}
+	if b.claims(2, &message.Watch{Claim: b.standbysClaim(6), Silent: true}) {
+		t.Fatal("the silence of an earlier run counts")
+	}
+	b.now = b.now.Add(3 * limits.Retry)
+	if b.claims(3, silent) {
+		t.Fatal("a replica's old word counts")
+	}
+	if !b.claims(2, silent) || b.Status().Follows {
+		t.Error("it does not claim")
+	}
+}
+
+func TestAFollowerHeedsOnlyItsSpeakersPleaAndOnlyIfItIsFed(t *testing.T) {
+	b, claim := following(t)
+	plea := func(run, interval uint64, by pool.Party) *message.Watch {
+		p := &message.Plea{Run: run, Interval: interval}
+		p.Signature = b.p.Secret(by).Sign(p.Digest(b.p.Pool.Fingerprint()))
+		return &message.Watch{Claim: claim, Plea: p}
+	}
+	for i, m := range []*message.Watch{plea(7, 1, pool.Replica(1)), plea(6, 1, b.self), plea(7, 2, b.self)} {
+		if b.claims(1, m) {
+			t.Fatalf("false plea %d is heeded", i)
+		}
+	}
+	b.cfg.Fed = func(uint64) bool { return false }
+	if b.claims(1, plea(7, 1, b.self)) {
+		t.Fatal("it claims though it could not bid either")
+	}
+	b.cfg.Fed, b.speaking.failedIn = nil, 1
+	if b.claims(1, plea(7, 1, b.self)) {
+		t.Fatal("it claims though it has already failed in this interval")
+	}
+	b.speaking.failedIn = 0
+	if !b.claims(1, plea(7, 1, b.self)) {
+		t.Error("a true plea is not heeded")
+	}
+}
+
+func TestAHandoverWaitsForTheOpenIntervalsOutcome(t *testing.T) {
+	b, claim := following(t)
+	b.TakeOver()
+	if b.claims(1, &message.Watch{Claim: claim}) {
+		t.Fatal("it claims in an open interval")
+	}
+	if b.send(1, decision(b.p.Save(), 0)); !b.notes(machine.Claimed) {
+		t.Error("it does not claim after the outcome")
+	}
+}
+
+func TestAFollowerVotesOnlyForAnOutlineThatIsWhatItsHeaderSays(t *testing.T) {
+	b, _ := following(t)
+	run := b.p.Open().Finish()
+	final := run.Final()
+	other := *pooltest.Copy(&final.Draft.Head)
+	other.OpenedMs++
+	signs := func(h signed.Header, m *message.Outline) bool {
+		b.vouch(&h)
+		m.Header = h
+		return b.signs(m)
+	}
+	if signs(final.Header, &message.Outline{}) || signs(final.Header, &message.Outline{Head: &other}) {
+		t.Fatal("it votes for a dispatch whose head it has not seen")
+	}
+	if !signs(final.Header, &message.Outline{Head: &final.Draft.Head}) || sent[message.Share](b).Sealed {
+		t.Error("it does not vote for the dispatch, or seals it")
+	}
+}
