@@ -46,6 +46,9 @@ func Rebuild(interval uint64) Harm {
 func (w *world) enrolment(n *node, interval uint64) *pool.Member {
 	m, data := &pool.Member{Party: n.party}, w.market.region(interval, n.party.ID)
 	m.Describe(data)
+	if n.other != nil || slices.Contains(w.Standbys, slices.Index(w.nodes, n)-w.Replicas) {
+		m.Standby = new(pool.StandbyKeys)
+	}
 	if !w.FromFormat3 || w.pool != nil { // that format has no pledges
 		m.Pledge = pool.PledgeOf(data)
 	}

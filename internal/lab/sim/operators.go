@@ -40,7 +40,7 @@ type read struct {
 }
 
 func (w *world) inputs(n *node, interval uint64) *grid.Region {
-	if w.Settings.OnDemand() && interval > n.given || w.fresh > 0 && interval > w.fresh {
+	if w.Settings.OnDemand() && interval > n.given || w.fresh > 0 && interval > w.fresh || n.unfed {
 		return nil
 	}
 	return w.market.region(interval, n.party.ID)
@@ -119,7 +119,7 @@ func (w *world) release() {
 	w.interval(interval)
 	w.open()
 	w.tracef("operators open interval %d", interval)
-	for _, n := range w.agents {
+	for _, n := range slices.Concat(w.agents, w.standbys) {
 		w.after(w.upTo(w.Jitter), func() { n.given = interval; w.input(n, n.process, func() {}) })
 	}
 	var open func()
@@ -167,13 +167,17 @@ func (w *world) readmit(parties ...pool.Party) {
 	roster := w.pool.Current()
 	a := &pool.Amendment{Reason: "new keys"}
 	for _, party := range parties {
-		n := w.byParty[party]
-		n.keys = append(n.keys, w.newSecret())
-		a.Enrol = append(a.Enrol, pool.Enrol(poolName, *roster.Member(party), n.keys[len(n.keys)-1]))
+		secret := w.newSecret()
+		for _, n := range w.byParty[party].copies() {
+			n.keys = append(n.keys, secret)
+		}
+		a.Enrol = append(a.Enrol, pool.Enrol(poolName, *roster.Member(party.Member()), secret))
 	}
 	w.consent(a)
 	for _, party := range parties {
-		w.reinstall(w.byParty[party])
+		for _, n := range w.byParty[party].copies() {
+			w.reinstall(n)
+		}
 	}
 	if w.calm {
 		w.mended = max(w.mended, w.now+convalescence)
@@ -260,6 +264,7 @@ func (w *world) finish() {
 	case len(behind) == 0:
 		w.observe(referee.Ended{Ledgers: ledgers})
 		w.checkAfterwards()
+		w.checkBids()
 		w.over = true
 	case w.now > max(w.mended, w.interval(w.fresh).Committed)+convalescence:
 		w.fail("liveness", errors.New(strings.Join(behind, ", ")+" never caught up"))

@@ -18,6 +18,7 @@ const (
 	outputMark = "----"
 	// These commands hold from a script's start, wherever they stand.
 	runsOnDemand  = "the pool runs on demand"
+	withStandby   = "region 4 has a standby"
 	largeSkeleton = "the pool has contingencies, and a large skeleton"
 )
 
@@ -36,7 +37,7 @@ func PlayScript(text string, seed uint64, tap func(from, to pool.Party, frame []
 				continue
 			}
 			played.WriteString(line)
-			founding := command == largeSkeleton || command == runsOnDemand
+			founding := command == largeSkeleton || command == runsOnDemand || command == withStandby
 			if command == "" || command[0] == '#' || founding || d.w.result.Failure != nil {
 				continue
 			}
@@ -69,6 +70,9 @@ func newDirector(seed uint64, text string, tap func(from, to pool.Party, frame [
 	}
 	if strings.Contains(text, runsOnDemand) {
 		s.Settings.PeriodMs = 0
+	}
+	if strings.Contains(text, withStandby) {
+		s.Standbys = []int{3}
 	}
 	if strings.Contains(text, largeSkeleton) {
 		s.Data, s.Settings.Market.Contingencies.All = ringOfStars(4, 32), true

@@ -163,6 +163,9 @@ func (t *transcript) group(parties []pool.Party) string {
 	if parties[0].IsReplica() {
 		role, all = "replica", t.w.Replicas
 	}
+	if parties[0].IsStandby() {
+		role = "standby"
+	}
 	switch first, last := numbers[0], numbers[len(numbers)-1]; {
 	case len(numbers) == 1:
 		return fmt.Sprint(role, " ", first)

@@ -41,5 +41,6 @@ func (*absence) check(f *facts, observation any) error {
 // mayBeAbsent does not allow for brief trouble, however late in the interval it came, or however long
 // the region had been gone before the opening. Nor is it an excuse to be a little slow, for however long.
 func mayBeAbsent(f *facts, agent pool.Party, interval uint64) bool {
-	return !f.honest(agent) || f.faulty(interval)[agent] && len(f.within(f.unfit[agent], f.opened[interval]-aftermath)) > 0
+	unfit := func(p pool.Party) bool { return len(f.within(f.unfit[p], f.opened[interval]-aftermath)) > 0 }
+	return !f.honest(agent) || f.faulty(interval)[agent] && f.those(unfit)[agent]
 }

@@ -73,14 +73,14 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 	}
 	if _, rep, ok := saidHonestly[*signed.Report](f, said); ok {
 		at := place{rep.Interval, rep.Round}
-		for _, key := range []answer{{rep.Roster, at, said.From, rep.Incarnation, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
+		for _, key := range []answer{{rep.Roster, at, said.From.Member(), rep.Incarnation, hash{}}, {rep.Roster, at, said.From.Member(), 0, rep.Answers}} {
 			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {
 				return fmt.Errorf("%s signed two reports for %v", said.From, at)
 			}
 			c.reports[key] = rep
 		}
 		// Whatever the rule above says, the real check must not accept a pair.
-		key := answer{roster: rep.Roster, place: at, agent: said.From}
+		key := answer{roster: rep.Roster, place: at, agent: said.From.Member()}
 		if other := c.reports[key]; other != nil {
 			if err := checkProof(f, signed.ProveDoubleReport(other, rep)); err != nil {
 				return err

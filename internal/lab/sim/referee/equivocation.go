@@ -89,7 +89,7 @@ func (c *equivocation) hear(f *facts, heard Heard) {
 	}
 	shownHeaders := c.shownHeaders[s]
 	tooLate := func(o shownHeader) bool {
-		return o.agent == heard.To || f.quorum(f.roster(h.Roster), f.attested[o.header])
+		return o.agent == heard.To || f.quorum(h, f.attested[o.header])
 	}
 	if heard.To.IsReplica() || offered(heard.Message) == nil || f.movedOn(place{h.Interval, h.Round}) || slices.ContainsFunc(shownHeaders, tooLate) {
 		return
@@ -112,7 +112,7 @@ func (c *equivocation) checkVote(f *facts, v vote) error {
 	if len(c.shown[showing{v.voter, f.slot(h)}]) > 1 {
 		return fmt.Errorf("%s signed %v, although agents had shown it two headers for that round", v.voter, at)
 	}
-	if !f.quorum(roster, f.attested[v.header]) || !f.majority(roster, f.attested[v.header]) {
+	if !f.quorum(h, f.attested[v.header]) || !f.majority(roster, f.attested[v.header]) {
 		return nil
 	}
 	// An agent that has lost its disk counts as faulty for the rest of that interval.

@@ -79,7 +79,7 @@ func (c *acting) valid(f *facts, cert *signed.Certificate) bool {
 		}
 	}
 	group, err := roster.RoundGroup()
-	return err == nil && 2*len(replicas) > len(roster.Replicas) && cert.Agents.Signers.Count() >= quorumOf(roster) &&
+	return err == nil && 2*len(replicas) > len(roster.Replicas) && showsQuorum(roster, cert.Agents.Signers) &&
 		(genuine || group.Verify(digest[:], cert.Agents.Signers, cert.Agents.Signature) == nil)
 }
 

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// A region with a standby has two nodes. They share its keys, and its operator gives both the same inputs.
+
+// addStandby gives a region's agent a second node, which has not started.
+func (w *world) addStandby(first *node) *node {
+	n := newNode(pool.Standby(first.party.ID), nil)
+	n.keys, n.poolFile, n.given, n.other, first.other = slices.Clone(first.keys), w.pool, first.given, first, n
+	w.nodes, w.standbys, w.byParty[n.party] = append(slices.Clip(w.nodes), n), append(w.standbys, n), n
+	return n
+}
+
+// enrolStandbys amends the pool to give regions standbys, and starts those. No replica is told.
+func (w *world) enrolStandbys(firsts ...*node) {
+	a := &pool.Amendment{Reason: "standbys"}
+	for _, first := range firsts {
+		m := *w.pool.Current().Member(first.party)
+		m.Standby = new(pool.StandbyKeys)
+		a.Enrol = append(a.Enrol, pool.Enrol(poolName, m, first.keys[len(first.keys)-1]))
+	}
+	w.consent(a)
+	for _, first := range firsts {
+		w.start(w.addStandby(first))
+	}
+}
+
+// copies lists the nodes of the same region, or just a replica.
+func (n *node) copies() []*node {
+	if n.other == nil {
+		return []*node{n}
+	}
+	return []*node{n, n.other}
+}
+
+func (n *node) follows() bool { return n.up() && n.agent.Status().Follows }
+
+// Speakers and Followers pick the copy that has that role, of each of the regions at these indices.
+func Speakers(indices ...int) Target  { return inRole(false, indices) }
+func Followers(indices ...int) Target { return inRole(true, indices) }
+
+func inRole(follows bool, indices []int) Target {
+	return func(w *world, sender *node) (nodes []*node) {
+		for _, n := range Agents(indices...)(w, sender) {
+			standbySpeaks := n.other != nil && n.other.up() && !n.other.follows()
+			if n.other != nil && standbySpeaks != follows {
+				n = n.other
+			}
+			nodes = append(nodes, n)
+		}
+		return nodes
+	}
+}
+
+// Handover has a follower take over. It is no fault, so the referee makes no allowance for it.
+var Handover = Harm{"handover", func(w *world, n *node) func() {
+	w.input(n, n.process, func() { n.agent.TakeOver() })
+	return func() {}
+}}
+
+// pairDesk has a copy's bids commit to its desk's plan, so that a saved dispatch shows which changes it has.
+func (w *world) pairDesk(n *node, cfg *agent.Config) {
+	cfg.Fed = func(uint64) bool { return !n.unfed }
+	d := n.desk
+	if d == nil || w.Standbys == nil {
+		return
+	}
+	cfg.Intended = func(interval uint64) { d.closed = interval }
+	inputs, bid := cfg.Inputs, map[uint64]uint64{}
+	cfg.Inputs = func(interval uint64) (*grid.Region, uint64) {
+		data, dated := inputs(interval)
+		if data != nil {
+			d.closed, bid[interval] = max(d.closed, interval), d.planFor(interval)
+		}
+		return data, dated
+	}
+	cfg.Commitment = func(interval uint64) (plan pool.Hash) {
+		binary.BigEndian.PutUint64(plan[:], bid[interval])
+		return plan
+	}
+}
+
+// checkBids sees that each saved bid has every change that was confirmed for its interval, before or since.
+func (w *world) checkBids() {
+	for _, n := range w.replicas {
+		for interval := uint64(1); len(w.standbys) > 0 && n.up() && interval <= n.ledger.Last(); interval++ {
+			if record, err := history.Get(n.ledger, interval); err == nil {
+				w.checkBidsOf(&record.Outcome)
+			}
+		}
+	}
+}
+
+func (w *world) checkBidsOf(o *signed.Outcome) {
+	for _, part := range o.Parts {
+		first := w.byParty[pool.Agent(part.Region)]
+		if first.other == nil || part.Covered != o.Last() || w.result.Dishonest[first.party] || first.desk == nil {
+			continue
+		}
+		bid := binary.BigEndian.Uint64(part.Commitment[:])
+		for _, n := range first.copies() {
+			if owed := n.desk.confirmedFor(o.Last()); bid < owed {
+				w.fail("a saved bid has every confirmed input", fmt.Errorf("interval %d has plan %d, and %s confirmed %d for it", o.Last(), bid, n.party, owed))
+			}
+		}
+	}
+}
