@@ -13,7 +13,8 @@ import (
 )
 
 func standbyCommand() *cobra.Command {
-	return &cobra.Command{
+	var hot bool
+	cmd := &cobra.Command{
 		Use:   "standby DIR COPY",
 		Short: "Make a copy of an agent's folder for a backup control centre",
 		Long: `Copy an agent's keys, tokens and settings to a new folder, which only 'tieline takeover'
@@ -24,6 +25,9 @@ After the first, restart the agent in DIR. It then seals no bid that the standby
 		Example: "  tieline standby north /media/safe/north",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if hot {
+				return makeHotStandby(cmd, args[0], args[1])
+			}
 			party, err := folder.OpenConfig(args[0])
 			if err == nil {
 				err = party.MakeStandby(args[1])
@@ -41,6 +45,9 @@ After the first, restart the agent in DIR. It then seals no bid that the standby
 			return err
 		},
 	}
+	// --hot gains a failover with nobody awake. It is off until a follower holds its feed. See journal/decisions/standbys.md.
+	cmd.Flags().BoolVar(&hot, "hot", false, "make a copy that runs all the time, with half of the region's vote")
+	return cmd
 }
 
 func takeoverCommand() *cobra.Command {

@@ -179,6 +179,7 @@ func (as *Agents) pollInputs() {
 		for _, n := range as.nodes {
 			n.logFiles(n.spool.Poll())
 			n.logWarnings()
+			n.lookForHandover()
 		}
 	}
 }

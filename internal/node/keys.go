@@ -13,7 +13,7 @@ import (
 // keys is a party's keyring, which its operator may add to while it runs.
 type keys struct {
 	dir  string
-	self pool.Party
+	self pool.Party // for an agent, the copy
 
 	retired []ed25519.PrivateKey // the TLS keys of generations that had left the key file at the start
 
@@ -53,7 +53,7 @@ func (k *keys) expire() {
 func (k *keys) anyLink(turn int) ed25519.PrivateKey {
 	links := slices.Clone(k.retired)
 	for _, s := range k.all() {
-		links = append(links, s.Link)
+		links = append(links, s.LinkOf(k.self))
 	}
 	return links[len(links)-1-turn%len(links)]
 }
@@ -63,6 +63,6 @@ func (k *keys) anyLink(turn int) ed25519.PrivateKey {
 // that only over a link, and can get a link only with the new key.
 func (k *keys) link(p *pool.Pool, turn uint32) ed25519.PrivateKey {
 	ring := k.all()
-	ring = ring[max(slices.Index(ring, ring.For(p.Current(), k.self)), 0):]
-	return ring[turn%uint32(len(ring))].Link
+	ring = ring[max(slices.Index(ring, ring.For(p.Current(), k.self.Member())), 0):]
+	return ring[turn%uint32(len(ring))].LinkOf(k.self)
 }

@@ -71,12 +71,12 @@ const (
 func limitsFrom(peer, self pool.Role) transport.Limits {
 	lim := transport.Limits{MaxFrameBytes: limits.MaxFrameBytes, MaxQueueBytes: 2 * limits.MaxFrameBytes, IdleTimeout: idleTimeout}
 	switch {
-	case peer == pool.AgentRole:
+	case peer != pool.ReplicaRole:
 		lim.PackedInBytes = limits.PackedFromAgentBytes
 		// An agent sends two frames a round: room for a thousand rounds a second.
 		lim.MaxQueueBytes = limits.MaxQueuedForAgentBytes
 		lim.ReadFramesPerSecond, lim.ReadBytesPerSecond = 2000, 2*limits.MaxQueuedForAgentBytes
-	case self == pool.AgentRole:
+	case self != pool.ReplicaRole:
 		lim.MaxQueueBytes = 2 * limits.MaxQueuedForAgentBytes
 		lim.ReadFramesPerSecond, lim.PackedOutBytes = 4000, limits.PackedFromAgentBytes
 	default:

@@ -94,7 +94,7 @@ func (c *rollCall) visit(ctx context.Context, replica *pool.Member) {
 
 // reach tries each of the party's keys in turn, since the pool may know it by a newer one than pool.json does.
 func (c *rollCall) reach(ctx context.Context, replica *pool.Member) *transport.Link {
-	id, own := replica.Party.ID, &keys{self: c.party.Config.Party, ring: c.party.Keys}
+	id, own := replica.Party.ID, &keys{self: c.party.Copy(), ring: c.party.Keys}
 	lim := limitsFrom(pool.AgentRole, pool.AgentRole)
 	lim.Network = c.party.Network
 	lim.MaxFrameBytes, lim.ReadFramesPerSecond = len(message.Encode(new(message.Present))), 20

@@ -92,7 +92,7 @@ type site struct {
 // openSite finds out which copy the folder is. move is nil unless it is to take over.
 func (n *agentNode) openSite(move *Move) error {
 	if move == nil {
-		n.site.Copy = vault.Copy{Term: n.party.Site.Term, Copied: n.party.Site.Copied}
+		n.site.Copy = vault.Copy{Term: n.party.Site.Term, Copied: n.party.Site.Copied, Standby: n.party.Site.Second}
 		return n.party.CheckLive()
 	}
 	n.site = site{Copy: vault.Copy{Moving: true}, Move: *move, began: time.Now()}

@@ -137,7 +137,12 @@ func (ls *links) takeAmendment(ctx context.Context, raw *transport.Link, peer po
 
 // everListed reports whether some version of the roster gave a party this link key.
 func everListed(p *pool.Pool, party pool.Party, key transport.Key) bool {
-	holds := func(m *pool.Member) bool { return m.Party == party && m.Keys.Link == key }
+	holds := func(m *pool.Member) bool {
+		if party.IsStandby() {
+			return m.Party == party.Member() && m.Standby != nil && m.Standby.Link == key
+		}
+		return m.Party == party && m.Keys.Link == key
+	}
 	return slices.ContainsFunc(p.Founding.Members, holds) ||
 		slices.ContainsFunc(p.Amendments, func(a *pool.Amendment) bool { return slices.ContainsFunc(a.Enrol, holds) })
 }

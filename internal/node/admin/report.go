@@ -100,6 +100,10 @@ func rulesOf(r *pool.Roster) string {
 		"to a change",
 		r.Settings.Deadline(), r.Quorum(), Plural(r.MaxAbsent(), "region", "regions"),
 		limits.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
+	if len(r.Standbys) > 0 {
+		rules += fmt.Sprintf(", %s, room to lose %s (a region with no standby counts as two)",
+			Plural(len(r.Standbys), "standby", "standbys"), Plural(r.SpareHalves(), "copy", "copies"))
+	}
 	if v := r.Settings.Vault; v != (pool.VaultSettings{}) {
 		rules += fmt.Sprintf(", past inputs kept for %.0f days within %d MiB for each region",
 			v.Period().Hours()/24, v.QuotaBytes()>>20)

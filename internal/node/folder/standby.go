@@ -19,6 +19,7 @@ type Site struct {
 	Standby bool   `json:"standby,omitempty"`
 	Term    uint64 `json:"term,omitempty"`   // see vault.Copy
 	Copied  bool   `json:"copied,omitempty"` // likewise
+	Second  bool   `json:"second,omitempty"` // it is the standby that the roster lists, and runs beside the first copy
 }
 
 func (p *Party) loadSite() error {
@@ -42,11 +43,18 @@ func (p *Party) CheckLive() error {
 // MakeStandby copies an agent's folder, but for its data and inputs, which a standby reads from the replicas.
 // It notes in the folder that this has a standby.
 func (p *Party) MakeStandby(dir string) error {
-	if p.Config.Party.IsReplica() {
-		return errors.New("only an agent has a standby: the other replicas stand in for one that is lost")
-	}
 	if err := p.loadSite(); err != nil {
 		return err
+	}
+	if err := p.copyTo(dir, Site{Standby: true}); err != nil || p.Site != (Site{}) {
+		return err
+	}
+	return p.SaveSite(Site{Copied: true})
+}
+
+func (p *Party) copyTo(dir string, site Site) error {
+	if p.Config.Party.IsReplica() {
+		return errors.New("only an agent has a standby: the other replicas stand in for one that is lost")
 	}
 	joined, err := p.LoadPool()
 	if err != nil {
@@ -62,7 +70,7 @@ func (p *Party) MakeStandby(dir string) error {
 	// The mark comes first and the config last, so that a copy which is cut short cannot be started.
 	standby := &Party{Dir: dir, Config: p.Config}
 	standby.Config.Pool = PoolFile
-	if err := standby.SaveSite(Site{Standby: true}); err != nil {
+	if err := standby.SaveSite(site); err != nil {
 		return err
 	}
 	for _, name := range files {
@@ -78,16 +86,13 @@ func (p *Party) MakeStandby(dir string) error {
 	if err := SavePool(standby.PoolPath(), joined); err != nil {
 		return err
 	}
-	if err := standby.SaveConfig(); err != nil || p.Site != (Site{}) {
-		return err
-	}
-	return p.SaveSite(Site{Copied: true})
+	return standby.SaveConfig()
 }
 
 // lastingFiles lists what a standby takes as it is.
 func (p *Party) lastingFiles() (names []string, err error) {
 	err = fs.WalkDir(os.DirFS(p.Dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		skipped := slices.Contains([]string{dataDir, inputsDir, SiteFile, ConfigFile, PoolFile}, name)
+		skipped := slices.Contains([]string{dataDir, inputsDir, SiteFile, ConfigFile, PoolFile, handoverFile}, name)
 		switch {
 		case err != nil:
 			return err

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/fakeclock"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// addStandby starts a second copy of region 4's agent, has the pool adopt it, and seats it. p.agents[4] is still the first.
+func (p *testPool) addStandby() (second *Agents) {
+	first, known, dir := p.agents[4], p.replicas[1].Pool(), filepath.Join(p.TempDir(), "second")
+	e := must(p.party(agent4).MakeSecondCopy(known, dir))
+	p.startAs(p.open(dir))
+	second, p.agents[4] = p.agents[4], first
+	for _, as := range []*Agents{first, second} {
+		p.Cleanup(func() {
+			as.stop()
+			check(as.Wait())
+		})
+	}
+	p.enrol(*e.Member, p.party(agent4).Keys[0])
+	p.until("the first copy had the amendment", func() bool { return first.Pool().Current().HasStandby(4) })
+	return second
+}
+
+func speaks(as *Agents) func() bool {
+	return func() bool { s := as.nodes[0].state(); return s.Ready() && !s.Follows }
+}
+
+func TestAStandbyTakesOverByItselfAndHandsBack(t *testing.T) {
+	longtest.Medium(t)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := runningPool(t)
+		second := p.addStandby()
+		p.save(2)
+		p.until("the standby was seated", func() bool { s := second.nodes[0].state(); return s.Seated && s.Ready() && s.Follows })
+		p.save(3)
+		p.confirmOutage(7)
+		p.stop(agent4)
+		p.agents[4] = second
+		check(p.operator(4).Ready(t.Context()))
+		if d := p.dispatch(4); d.InForce == nil || !d.CaughtUp {
+			t.Fatalf("the follower serves no set points: %+v", d)
+		}
+		p.until("the standby spoke", speaks(second))
+		if read, err := p.operator(4).Inputs(t.Context(), 7); err != nil || len(read.InForce.Outages) == 0 {
+			t.Fatalf("it lacks an outage that was confirmed: %+v, %v", read, err)
+		}
+		if o := p.save(4); len(o.Head.Absent) > 0 {
+			t.Fatal("it is left out")
+		}
+
+		p.start(agent4)
+		first := p.agents[4]
+		time.Sleep(10 * time.Second)
+		if s := first.nodes[0].state(); !s.Follows || !s.Ready() {
+			t.Fatal("the first copy does not come back as a follower")
+		}
+		if err := p.operator(4).PutInputs(t.Context(), 5, p.workload.Inputs(4, 5)); !errors.Is(err, inputs.ErrUnsure) {
+			t.Errorf("a follower answers a request with %v", err)
+		}
+		check(p.party(agent4).AskToSpeak())
+		p.until("the first copy spoke", func() bool { return !p.party(agent4).IsAskedToSpeak() && second.nodes[0].state().Follows })
+		p.stop(pool.Agent(3)) // so that the quorum needs both copies
+		if o := p.save(5); len(o.Head.Absent) != 1 {
+			t.Error(o.Head.Absent)
+		}
+	})
+}
+
+func TestAStandbyTakesNoInputForAnIntervalThatTheOldSpeakerMayBid(t *testing.T) {
+	longtest.Medium(t)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := newPool(t, pool.Settings{StartMs: time.Now().Add(5 * time.Second).UnixMilli(), PeriodMs: 60_000, DeadlineMs: 60_000, MaxAbsent: 1})
+		p.startAll()
+		p.await(1)
+		second, settings := p.addStandby(), p.replicas[1].Pool().Current().Settings
+		time.Sleep(time.Until(settings.Opening(3)) - 4*time.Second)
+		p.stop(agent4)
+		p.agents[4] = second
+		p.until("the standby spoke", speaks(second))
+		if time.Until(settings.Opening(3)) < time.Second {
+			t.Fatal("it has not taken over before the opening")
+		}
+		if err := p.operator(4).PutInputs(t.Context(), 3, p.outage()); err == nil {
+			t.Error("it confirms an input for an interval whose intent it has found")
+		}
+		p.confirmOutage(4)
+		if o := p.await(3); len(o.Head.Absent) > 0 {
+			t.Error("it is left out")
+		}
+	})
+}
