@@ -89,6 +89,7 @@ paths:
           description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it lacks them.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
+        "202": {description: "This copy follows. It holds them in memory, and bids them only if it comes to speak and the vault lacks them. Repeat the request at either copy until one answers 204.", content: *error}
         "204":
           description: The replicas keep them.
           headers:
@@ -120,6 +121,7 @@ paths:
       description: What earlier intervals and the files say then holds.
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
       responses: &deleted
+        "202": {description: "This copy follows. It has dropped what it held, and the replicas keep what the speaker was given. Send the request there too.", content: *error}
         "204": {description: "They are gone for good, or never were there."}
         "400": {description: "That is no interval or list, the request has a query or a body, or an interface's limits would then cross.", content: *error}
         "401": {$ref: "#/components/responses/Token"}

@@ -45,12 +45,18 @@ func TestAStandbyTakesOverByItselfAndHandsBack(t *testing.T) {
 		p.stop(agent4)
 		p.agents[4] = second
 		check(p.operator(4).Ready(t.Context()))
+		if err := p.operator(4).PutInputs(t.Context(), 6, p.outage()); !errors.Is(err, inputs.ErrHeld) {
+			t.Fatalf("a follower answers a request with %v", err)
+		}
 		if d := p.dispatch(4); d.InForce == nil || !d.CaughtUp {
 			t.Fatalf("the follower serves no set points: %+v", d)
 		}
 		p.until("the standby spoke", speaks(second))
 		if read, err := p.operator(4).Inputs(t.Context(), 7); err != nil || len(read.InForce.Outages) == 0 {
 			t.Fatalf("it lacks an outage that was confirmed: %+v, %v", read, err)
+		}
+		if read, err := p.operator(4).Inputs(t.Context(), 6); err != nil || len(read.InForce.Outages) == 0 {
+			t.Fatalf("it lacks the outage that it held: %+v, %v", read, err)
 		}
 		if o := p.save(4); len(o.Head.Absent) > 0 {
 			t.Fatal("it is left out")
@@ -62,7 +68,7 @@ func TestAStandbyTakesOverByItselfAndHandsBack(t *testing.T) {
 		if s := first.nodes[0].state(); !s.Follows || !s.Ready() {
 			t.Fatal("the first copy does not come back as a follower")
 		}
-		if err := p.operator(4).PutInputs(t.Context(), 5, p.workload.Inputs(4, 5)); !errors.Is(err, inputs.ErrUnsure) {
+		if err := p.operator(4).PutInputs(t.Context(), 5, p.workload.Inputs(4, 5)); !errors.Is(err, inputs.ErrHeld) {
 			t.Errorf("a follower answers a request with %v", err)
 		}
 		check(p.party(agent4).AskToSpeak())

@@ -23,6 +23,7 @@
 //	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas
 //	contest.go   an interval that an earlier run may have bid, in a pool on demand
+//	following.go what a follower holds of its feed, until it speaks
 //	setup.go     the region's file and the settings, which the vault keeps too
 //	loss.go      a vault that lacks a confirmed change, as count.go, vouch.go or legacy.go may show
 //	read.go      reading back, by lookup.go and archive.go, and holdings.go: reading a copy offline

@@ -14,6 +14,10 @@ func (s *Store) WhyNotReady() string {
 	switch {
 	case s.vault.Problem != "":
 		return "its vault cannot be read or written"
+	case s.follows && s.heldFeedLacks(s.committed):
+		return "it follows, and its own feed has stopped"
+	case s.follows:
+		return ""
 	case s.wait.follow(&s.book) >= confirmPatience/2:
 		return "the replicas do not confirm its inputs"
 	case s.outlook.Present.StandIn:

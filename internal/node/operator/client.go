@@ -32,7 +32,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Is matches inputs.ErrInvalid, inputs.ErrOpened, inputs.ErrGap and inputs.ErrTooMany. inputs.ErrUnsure matches a failed disk too, and a change that is not confirmed yet: each time, try again.
+// Is matches inputs.ErrHeld, inputs.ErrInvalid, inputs.ErrOpened, inputs.ErrGap and inputs.ErrTooMany. inputs.ErrUnsure matches a failed disk too, and a change that is not confirmed yet: each time, try again.
 func (e *Error) Is(target error) bool {
 	for reason, status := range statuses {
 		if reason == target {
@@ -144,7 +144,7 @@ func (c *Client) exchange(ctx context.Context, method, path string, body []byte)
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxAnswerBytes))
-	if err != nil || response.StatusCode < http.StatusMultipleChoices {
+	if err != nil || response.StatusCode < http.StatusMultipleChoices && response.StatusCode != http.StatusAccepted {
 		return answer, response.Header, err
 	}
 	var f failure

@@ -45,7 +45,9 @@ type Plea struct {
 }
 
 // Covers reports whether the plea still counts while an interval is open. A speaker that hears nothing misses an outcome too.
-func (p *Plea) Covers(interval uint64) bool { return p.Interval == interval || p.Interval == interval-1 }
+func (p *Plea) Covers(interval uint64) bool {
+	return p.Interval == interval || p.Interval == interval-1
+}
 
 // Digest is what the speaker signs, in the pool with this fingerprint.
 func (p *Plea) Digest(fingerprint pool.Hash) pool.Hash {
