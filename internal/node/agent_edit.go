@@ -44,7 +44,7 @@ func (n *agentNode) uneditedVersion(ranOn []pool.Hash) (*folder.RegionVersion, e
 	var edited pool.Member
 	edited.Describe(n.regions.filed.Region)
 	for _, file := range ranOn {
-		if v, err := n.versionOf(file); err != nil || v.Fits(&edited) {
+		if v, err := n.versionOf(file, n.inputs.RegionFile); err != nil || v.Fits(&edited) {
 			return v, err
 		}
 	}

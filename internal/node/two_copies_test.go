@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -100,6 +103,44 @@ func TestAStandbyTakesNoInputForAnIntervalThatTheOldSpeakerMayBid(t *testing.T) 
 		p.confirmOutage(4)
 		if o := p.await(3); len(o.Head.Absent) > 0 {
 			t.Error("it is left out")
+		}
+	})
+}
+
+func TestAFollowerGoesByTheSpeakersTokensAndSettings(t *testing.T) {
+	longtest.Medium(t)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := newPool(t, pool.Settings{StartMs: time.Now().Add(5 * time.Second).UnixMilli(), PeriodMs: 60_000, DeadlineMs: 60_000, MaxAbsent: 1})
+		party := p.party(agent4)
+		party.Config.ReadTokens = "readers"
+		check(party.SaveConfig())
+		check(os.WriteFile(party.Path("readers"), []byte(leakedToken), 0o600))
+		p.startAll()
+		p.await(1)
+		second := p.addStandby()
+		p.await(2)
+		right := func() rights.Right { return second.nodes[0].tokens.accepted.Holder(leakedToken).Right }
+		if right() != rights.Read {
+			t.Fatal("the follower never had the token")
+		}
+		check(os.WriteFile(party.Path("readers"), nil, 0o600))
+		check(p.agents[4].Reload())
+		time.Sleep(10 * time.Second)
+		if right() != rights.None || !second.nodes[0].state().Follows {
+			t.Fatal("a withdrawn token still reads at the follower")
+		}
+
+		p.stop(agent4)
+		party.Config.WaitForInputs = true
+		check(party.SaveConfig())
+		p.start(agent4)
+		time.Sleep(15 * time.Second)
+		p.agents[4] = second
+		if err := p.operator(4).PutInputs(t.Context(), 3, grid.Inputs{}); !errors.Is(err, inputs.ErrHeld) {
+			t.Fatal(err)
+		}
+		if store := second.nodes[0].inputs; !store.Fed(3) || store.Fed(4) {
+			t.Error("the follower does not know that the region now waits for its inputs")
 		}
 	})
 }

@@ -97,6 +97,16 @@ func (a *Agent) isBetweenIntervals() bool {
 
 func (a *Agent) isFed() bool { return a.cfg.Fed == nil || a.cfg.Fed(a.inbox.number) }
 
+// followVault keeps a follower's disk level with the vault, when no round waits for it.
+func (a *Agent) followVault() {
+	if !a.follows() || !a.isBetweenIntervals() {
+		return
+	}
+	if all := a.vault.writer.Follow(a.clock.Wall); all != nil && a.cfg.Followed != nil {
+		a.cfg.Followed(all)
+	}
+}
+
 // claim begins a new run, if it is time to.
 func (a *Agent) claim() {
 	why, may := a.mayClaim()

@@ -52,6 +52,34 @@ func (k *Keeper) Claim(region int) Note {
 	return Note{}
 }
 
+// followEvery is how often a follower asks for the newest notes.
+const followEvery = 5 * time.Second
+
+// Follow is for a follower that has time to spare. It fetches what the speaker has written, so that little is left to
+// read after a claim. It returns the map whenever that is new, and otherwise nil. The last write may never be confirmed.
+func (w *Writer) Follow(now time.Time) map[string][]byte {
+	if w.asked.due(now, followEvery) {
+		for _, id := range w.cfg.Replicas {
+			w.out.post(pool.Replica(id), new(Offer))
+		}
+	}
+	head := w.shelf.newest()
+	if head.IsZero() || !w.recall.present(now, w.shelf, head) {
+		return nil
+	}
+	w.recall.past(now, w.shelf)
+	if head == w.followed {
+		return nil
+	}
+	book, err := w.archive.book(head)
+	if err != nil {
+		w.recall.fail(w.shelf, err)
+		return nil
+	}
+	w.followed = head
+	return book.all()
+}
+
 // Run is the writer's, or 0 if it is Idle.
 func (w *Writer) Run() uint64 {
 	if w.phase == Idle {
