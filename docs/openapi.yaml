@@ -1380,6 +1380,7 @@ components:
                 required: [region, reason]
                 properties: {region: {type: integer}, reason: {type: string}}
             disconnected: {$ref: "#/components/schemas/Regions"}
+            followers_away: {$ref: "#/components/schemas/Regions"}
             barred: {type: array, items: {$ref: "#/components/schemas/Party"}}
             clocks:
               type: array

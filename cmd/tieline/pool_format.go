@@ -31,13 +31,18 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 	s.remote.addRemote(f)
 }
 
-// check asks the replicas whether the pool can bear an amendment's switch of format, if it has one.
+// check asks the replicas whether the pool can bear an amendment's switch of format, or its new standbys.
 // own is the party that is about to consent, if any.
 //
 // Each operator asks before it consents, because a consent cannot be taken back: whoever has
 // collected enough of them can make the switch at any time, ready or not.
 func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment, own pool.Party) error {
-	if a.Format == 0 || a.RetiresRules() || s.offline {
+	next, err := p.Preview(a)
+	if err != nil {
+		return err
+	}
+	switches, addsStandbys := a.Format != 0 && !a.RetiresRules(), len(admin.NewStandbys(p.Newest(), next)) > 0
+	if s.offline || !switches && !addsStandbys {
 		return nil
 	}
 	var despite []pool.Party
@@ -63,8 +68,11 @@ func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment
 		}
 	}
 	if roster := p.Current(); len(accounts) < roster.Majority() {
-		return fmt.Errorf("a switch of format takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
+		return fmt.Errorf("a switch of format or a new standby takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
 			roster.Majority(), errors.Join(failures...))
+	}
+	if err := admin.CheckStandbys(p.Current(), next, accounts); err != nil || !switches {
+		return err
 	}
 	return admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite)
 }

@@ -175,6 +175,9 @@ func (o *ownChange) consent(dir string, a *pool.Amendment, checks *admin.Checks,
 	if err != nil {
 		return err
 	}
+	if next, err := p.Preview(a); err == nil && len(admin.NewStandbys(p.Newest(), next)) > 0 {
+		return errors.New("the draft is written, but a new standby takes 'tieline pool consent', which asks who is away")
+	}
 	c, err := checks.Consent(party, p, a, "", time.Now())
 	if err != nil {
 		return err

@@ -135,6 +135,8 @@ func TestAFollowerGoesByTheSpeakersTokensAndSettings(t *testing.T) {
 		check(party.SaveConfig())
 		p.start(agent4)
 		time.Sleep(15 * time.Second)
+		first := p.agents[4]
+		defer func() { p.agents[4] = first }()
 		p.agents[4] = second
 		if err := p.operator(4).PutInputs(t.Context(), 3, grid.Inputs{}); !errors.Is(err, inputs.ErrHeld) {
 			t.Fatal(err)

@@ -119,6 +119,8 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	newKey := old.Keys.Message != m.Keys.Message
 	note(newKey, "gets the new key %s, and is readmitted if it was barred", pool.Hash(m.Keys.Message))
 	note(!newKey && old.Keys != m.Keys, "changes its link, round or seal key")
+	note(old.Standby == nil && m.Standby != nil, "gets a standby, which has half of its vote whether or not it runs")
+	note(old.Standby != nil && m.Standby == nil, "gives up its standby, and its first copy has the whole vote again")
 	note(old.Name != m.Name, "is renamed %q", m.Name)
 	note(old.Address != m.Address, "moves from %q to %q", old.Address, m.Address)
 	note(old.API != m.API, "serves its API at %q instead of %q", m.API, old.API)

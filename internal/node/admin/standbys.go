@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
+)
+
+// A standby gets its half of the vote whether or not it runs, and it cannot link to a replica before it is enrolled.
+// Removing one takes an outcome. So no more are enrolled at a time than the pool could do without.
+
+// NewStandbys lists the regions whose standbys a roster has, and the one in force has not.
+func NewStandbys(now, next *pool.Roster) (regions []int) {
+	for _, m := range next.Standbys {
+		if next.StandbySince(m.Party.ID) > now.Version {
+			regions = append(regions, m.Party.ID)
+		}
+	}
+	return regions
+}
+
+// checkNewStandbys counts those of amendments that wait too, but only for an amendment that adds to them.
+func checkNewStandbys(p *pool.Pool, next *pool.Roster) error {
+	if len(NewStandbys(p.Newest(), next)) == 0 {
+		return nil
+	}
+	return CheckStandbys(p.Current(), next, nil)
+}
+
+// CheckStandbys sees that the pool would go on if none of the new standbys ever started, beside the copies that are
+// away now. A copy is away unless most replicas have a link to it. With no accounts, none is taken to be.
+func CheckStandbys(now, next *pool.Roster, accounts []*replica.Snapshot) error {
+	added := NewStandbys(now, next)
+	if len(added) == 0 {
+		return nil
+	}
+	isAway := func(region int, away func(*replica.Snapshot) []int) bool {
+		linked := 0
+		for _, account := range accounts {
+			if !slices.Contains(away(account), region) {
+				linked++
+			}
+		}
+		return len(accounts) > 0 && linked < now.Majority()
+	}
+	awayHalves := 0
+	for _, m := range next.Agents {
+		region := m.Party.ID
+		if isAway(region, func(s *replica.Snapshot) []int { return s.Disconnected }) {
+			awayHalves += next.Voter(m.Party, next.Version).Halves
+		}
+		if next.HasStandby(region) && isAway(region, func(s *replica.Snapshot) []int { return s.FollowersAway }) {
+			awayHalves++
+		}
+	}
+	if room := max(next.SpareHalves()-awayHalves, 0); len(added) > room {
+		return fmt.Errorf("the pool would stop if the %s did not start: it can spare %s, and %d are away now. "+
+			"Enrol at most %d, and the rest once those vote", Plural(len(added), "new standby", "new standbys"),
+			Plural(next.SpareHalves(), "half of a vote", "halves of a vote"), awayHalves, room)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/replica"
+)
+
+func TestStandbysThatNeverStartCannotStopThePool(t *testing.T) {
+	p := pooltest.New(4, 2) // it can spare two halves
+	for count, fits := range map[int]bool{2: true, 3: false} {
+		err := new(Checks).checkSlips(p.Pool, p.StandbysDraft(true, []int{1, 2, 3}[:count]...), time.Now())
+		if (err == nil) != fits {
+			t.Errorf("%d at once: %v", count, err)
+		}
+	}
+	p.SetStandbys(true, 1, 2)
+	next, err := p.Pool.Preview(p.StandbysDraft(true, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	well, neither := &replica.Snapshot{}, &replica.Snapshot{FollowersAway: []int{1, 2}}
+	thrice := func(s replica.Snapshot) []*replica.Snapshot { return slices.Repeat([]*replica.Snapshot{&s}, 3) }
+	for name, c := range map[string]struct {
+		accounts []*replica.Snapshot
+		fits     bool
+	}{
+		"the first two run":       {thrice(*well), true},
+		"one of them does":        {thrice(replica.Snapshot{FollowersAway: []int{1}}), true},
+		"neither does":            {thrice(*neither), false},
+		"a whole region is away":  {thrice(replica.Snapshot{Disconnected: []int{4}}), false},
+		"a liar vouches for both": {[]*replica.Snapshot{well, neither, neither}, false},
+		"a liar disowns both":     {[]*replica.Snapshot{neither, well, well}, true},
+	} {
+		if err := CheckStandbys(p.Pool.Current(), next, c.accounts); (err == nil) != c.fits {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAProposalSaysWhoGainsOrLosesAStandby(t *testing.T) {
+	p := pooltest.New(4, 2)
+	for _, have := range []bool{true, false} {
+		before := p.Pool.Current()
+		p.SetStandbys(have, 1)
+		if changes := rosterChanges(before, p.Pool.Current()); len(changes) != 1 {
+			t.Errorf("%v: %q", have, changes)
+		}
+	}
+}
