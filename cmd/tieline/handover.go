@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/internal/node/admin"
-	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/sleep"
 )
@@ -45,19 +44,4 @@ were lost. It first waits for the outcome of any open interval. The other copy t
 			return err
 		},
 	}
-}
-
-// makeHotStandby is 'tieline standby --hot'.
-func makeHotStandby(cmd *cobra.Command, dir, second string) error {
-	party, p, err := admin.OpenMember(dir)
-	if err != nil {
-		return err
-	}
-	if _, err := party.MakeSecondCopy(p, second); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is a standby of %s. Start it with 'tieline agent %[1]s', and then have the pool adopt %[3]s.\n"+
-		"From then on it has half of the region's vote, so keep it running: while it is down, it uses half an absence.\n",
-		second, party.Config.Party, party.Path(folder.EnrolmentFile))
-	return err
 }

@@ -90,6 +90,7 @@ then turns to the new ones by itself. A new address takes a restart.`,
 	// --keep-keys lets a change of equipment wait for its first interval, which a change of keys may not. It is off
 	// because new keys cost nothing otherwise. There is no gain to measure. See journal/decisions/scheduled-amendments.md.
 	cmd.Flags().BoolVar(&o.KeepKeys, "keep-keys", false, "make no new keys, for an amendment with a --first-interval")
+	cmd.Flags().BoolVar(&o.NoStandby, "no-standby", false, "give up the region's standby, so that this copy has the whole vote again")
 	addDetails(cmd.Flags(), &o.Details)
 	report.addFlag(cmd.Flags())
 	return cmd

@@ -28,13 +28,13 @@ func (n *agentNode) checkAlone(ctx context.Context, p *pool.Pool) error {
 	if err := errors.Join(err, unix.Stat(n.party.Dir, &dir)); err != nil {
 		return err
 	}
-	n.site.place = fmt.Appendf(nil, "%s %d", machine, dir.Ino)
-	if n.site.Moving || bytes.Equal(n.site.place, n.store.All()[placeKey]) {
+	n.place = fmt.Appendf(nil, "%s %d", machine, dir.Ino)
+	if bytes.Equal(n.place, n.store.All()[placeKey]) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, aloneWait)
 	defer cancel()
-	if err := callRoll(ctx, n.party, p, (*agent.RollCall).Glance); errors.Is(err, agent.ErrRunning) {
+	if err := callRoll(ctx, n.party, p); errors.Is(err, agent.ErrRunning) {
 		return fmt.Errorf("%s: %w; stop it, and try again", n.party.Dir, err)
 	}
 	return nil
@@ -42,8 +42,8 @@ func (n *agentNode) checkAlone(ctx context.Context, p *pool.Pool) error {
 
 // filePlace is for an agent that has caught up.
 func (n *agentNode) filePlace() error {
-	if bytes.Equal(n.site.place, n.store.All()[placeKey]) {
+	if bytes.Equal(n.place, n.store.All()[placeKey]) {
 		return nil
 	}
-	return n.write(map[string][]byte{placeKey: n.site.place})
+	return n.write(map[string][]byte{placeKey: n.place})
 }

@@ -28,7 +28,7 @@ type manifest struct {
 const ownerKey, lastKey, entriesKey = "backup-of", "backup-last", "backup-entries"
 
 func ownerOf(party *folder.Party, p *pool.Pool) string {
-	return fmt.Sprintf("%s of pool %s", party.Config.Party, p.Fingerprint())
+	return fmt.Sprintf("%s of pool %s", party.Copy(), p.Fingerprint())
 }
 
 // takeManifest separates a store's manifest from the party's own state.

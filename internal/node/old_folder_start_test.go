@@ -55,8 +55,7 @@ func TestACopyInItsUsualPlaceDoesNotStartBesideTheLiveAgent(t *testing.T) {
 		p.startAll()
 		p.expectBid(0)
 		p.stop(p.self)
-		check(p.party(p.self).MakeStandby(dir))
-		check(os.Remove(filepath.Join(dir, folder.SiteFile)))
+		p.copyPlainly(dir)
 		log := slog.New(slog.DiscardHandler)
 		p.agents[4] = must(StartAgents(context.Background(), []*folder.Party{p.open(dir)}, nil, log))
 		p.expectBid(0)
@@ -78,7 +77,7 @@ func TestRealTimeACopyDoesNotStartBesideALiveAgentThatIsStalled(t *testing.T) {
 	live := runningPool(t).agents[4].nodes[0]
 	live.inbox.mu.Lock()
 	defer live.inbox.mu.Unlock()
-	if err := callRoll(t.Context(), live.party, live.pool.Load(), (*agent.RollCall).Glance); !errors.Is(err, agent.ErrRunning) {
+	if err := callRoll(t.Context(), live.party, live.pool.Load()); !errors.Is(err, agent.ErrRunning) {
 		t.Error("the copy does not decline:", err)
 	}
 }

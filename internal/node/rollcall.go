@@ -18,7 +18,7 @@ import (
 	"tieline.dev/tieline/internal/sleep"
 )
 
-// A standby calls the roll in visits, since a link would displace that of a copy which is running.
+// A folder that starts in a new place calls the roll in visits, since a link would displace that of a copy which is running.
 
 // A rollCall is an agent.RollCall that several visits share.
 type rollCall struct {
@@ -31,11 +31,8 @@ type rollCall struct {
 	failures map[int]error // the last at each replica that has not been asked
 }
 
-// A rollRule is agent.RollCall's Verdict or Glance.
-type rollRule func(*agent.RollCall, time.Duration) (over bool, err error)
-
 // callRoll returns nil if no copy of a party's agent answers through any replica.
-func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool, rule rollRule) error {
+func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool) error {
 	var nonce pool.Hash
 	rand.Read(nonce[:])
 	c := &rollCall{party: party, pool: p, began: time.Now(), failures: map[int]error{}}
@@ -48,17 +45,17 @@ func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool, rule rollR
 		visits.Go(func() { c.visit(ctx, m) })
 	}
 	for sleep.For(ctx, replicaTick) {
-		if over, err := c.verdict(rule); over {
+		if over, err := c.verdict(); over {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (c *rollCall) verdict(rule rollRule) (over bool, err error) {
+func (c *rollCall) verdict() (over bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	over, err = rule(c.call, time.Since(c.began))
+	over, err = c.call.Glance(time.Since(c.began))
 	if err != nil && !errors.Is(err, agent.ErrRunning) {
 		for _, m := range c.pool.Current().Replicas {
 			err = errors.Join(err, c.failures[m.Party.ID])
@@ -114,7 +111,7 @@ func (c *rollCall) reach(ctx context.Context, replica *pool.Member) *transport.L
 	return nil
 }
 
-// relayRollCall is a replica's end of such a visit. It needs nothing of the loop, and lasts until the standby hangs up.
+// relayRollCall is a replica's end of such a visit. It needs nothing of the loop, and lasts until the caller hangs up.
 func (ls *links) relayRollCall(ctx context.Context, raw *transport.Link, peer pool.Party, frame []byte) {
 	roster := ls.pool.Load().Current()
 	m, _ := message.Read(roster, frame, peer, ls.self.Role)

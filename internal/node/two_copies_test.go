@@ -4,11 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/node/admin"
+	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/grid"
@@ -18,7 +21,7 @@ import (
 // addStandby starts a second copy of region 4's agent, has the pool adopt it, and seats it. p.agents[4] is still the first.
 func (p *testPool) addStandby() (second *Agents) {
 	first, known, dir := p.agents[4], p.replicas[1].Pool(), filepath.Join(p.TempDir(), "second")
-	e := must(p.party(agent4).MakeSecondCopy(known, dir))
+	e := must(p.party(agent4).MakeStandby(known, dir))
 	p.startAs(p.open(dir))
 	second, p.agents[4] = p.agents[4], first
 	for _, as := range []*Agents{first, second} {
@@ -143,6 +146,51 @@ func TestAFollowerGoesByTheSpeakersTokensAndSettings(t *testing.T) {
 		}
 		if store := second.nodes[0].inputs; !store.Fed(3) || store.Fed(4) {
 			t.Error("the follower does not know that the region now waits for its inputs")
+		}
+	})
+}
+
+func TestAStandbyIsRotatedBackedUpAndGivenUp(t *testing.T) {
+	longtest.Medium(t)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := runningPool(t)
+		second := p.addStandby()
+		first, standby := p.party(agent4), second.nodes[0].party
+		votes := func() bool { s := second.nodes[0].state(); return s.Seated && s.Ready() }
+		p.save(2)
+		p.until("the standby was seated", votes)
+		if away := p.replicas[1].Snapshot().FollowersAway; away != nil {
+			t.Fatal("the replica has no link to the followers of", away)
+		}
+		if _, err := admin.Rotate(standby.Dir, admin.RotateOptions{}); err == nil {
+			t.Fatal("the standby makes keys that the first copy lacks")
+		}
+
+		edited := &editedPool{testPool: p, self: agent4}
+		rotated := must(admin.Rotate(first.Dir, admin.RotateOptions{}))
+		check(os.WriteFile(standby.Path(folder.KeysFile), must(os.ReadFile(first.Path(folder.KeysFile))), 0o600))
+		edited.enrolFrom(p.replicas[1].Pool(), rotated, 0)
+		p.save(3)
+		p.until("the standby had the new keys", func() bool { return second.Pool().Current().Version == 3 && votes() })
+		p.stop(pool.Agent(3)) // so that the quorum needs both copies
+		p.save(4)
+		p.start(pool.Agent(3))
+
+		time.Sleep(10 * time.Second)
+		backup := filepath.Join(t.TempDir(), "backup")
+		must(Backup(standby, backup))
+		if _, err := Restore(first, backup); err == nil || !strings.Contains(err.Error(), "is a backup of") {
+			t.Fatal("the first copy takes the standby's votes:", err)
+		}
+
+		second.Stop()
+		check(second.Wait())
+		p.until("the replica missed it", func() bool { return len(p.replicas[1].Snapshot().FollowersAway) == 1 })
+		edited.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(first.Dir, admin.RotateOptions{KeepKeys: true, NoStandby: true})), 0)
+		p.save(5)
+		p.stop(pool.Agent(3)) // so that it needs the first copy's whole vote
+		if o := p.save(6); len(o.Head.Absent) != 1 {
+			t.Error(o.Head.Absent)
 		}
 	})
 }

@@ -3,17 +3,16 @@ package live
 import (
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"tieline.dev/tieline/internal/lab/childtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/launch"
+	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -23,43 +22,50 @@ type centre struct {
 	process  *launch.Process
 }
 
-func (p *trial) command(args ...string) (string, error) {
-	out, err := exec.CommandContext(p.t.Context(), p.Binary, args...).CombinedOutput()
-	return string(out), err
-}
-
-func (p *trial) fails(says string, args ...string) {
-	p.t.Helper()
-	if out, err := p.command(args...); err == nil || !strings.Contains(out, says) {
-		p.t.Fatalf("%v gives %v, and not %q:\n%s", args, err, says, out)
-	}
-}
-
-// centres returns where an agent runs, and a new standby for it.
+// centres returns where an agent runs, and where its standby does, once that votes.
 func (p *trial) centres(party pool.Party) (first, backup *centre) {
 	ports, err := launch.FreePorts(1)
 	p.check(err)
 	p.t.Cleanup(ports.Release)
 	first = &centre{folder.Dir(p.Dir, party), strings.TrimPrefix(p.hosts[party].url, "http://"), p.Process(party)}
 	backup = &centre{dir: filepath.Join(p.t.TempDir(), "standby"), api: ports.Addresses[0]}
-	_, err = p.command("standby", first.dir, backup.dir)
+	p.t.Cleanup(first.process.Kill)
+	p.tieline("standby", first.dir, backup.dir)
+	p.run(party, backup)
+
+	dir, poolFile := p.t.TempDir(), filepath.Join(p.Dir, folder.PoolFile)
+	draft, token := filepath.Join(dir, "draft"), p.path(pool.Replica(1), folder.TokenFile)
+	p.tieline("pool", "propose", poolFile, "--enrol", p.path(party, folder.EnrolmentFile), "--reason", "a standby", "--out", draft)
+	a, err := folder.ReadAmendment(draft)
 	p.check(err)
+	amend := []string{"pool", "amend", "--token-file", token, poolFile, draft}
+	for _, r := range p.Regions {
+		consent := filepath.Join(dir, fmt.Sprint(r.ID))
+		p.tieline("pool", "consent", p.path(pool.Agent(r.ID), ""), draft, "--digest", a.Digest().String(), "--out", consent)
+		amend = append(amend, consent)
+	}
+	p.tieline(amend...)
+	p.awaitCopy(party, backup)
 	return first, backup
 }
 
-// takeOver starts the command at a centre, and turns the agent's desk to that. The caller must hold the desk's lock.
-func (p *trial) takeOver(party pool.Party, c *centre, flags ...string) {
-	h := p.hosts[party]
-	h.spec.Args, h.url, h.process = append([]string{"takeover", c.dir, "--api", c.api}, flags...), "http://"+c.api, nil
-	p.check(p.Start(party))
-	c.process = h.process
+// run starts the agent of a centre.
+func (p *trial) run(party pool.Party, c *centre) {
+	spec := p.hosts[party].spec
+	spec.Args = []string{"agent", c.dir, "--api", c.api}
+	var err error
+	c.process, err = launch.Start(spec)
+	p.check(err)
 	p.t.Cleanup(c.process.Kill)
 }
 
-func (p *trial) ready(party pool.Party) bool {
-	_, err := p.Get(p.t.Context(), party, "/readyz")
-	return err == nil
+func (p *trial) awaitCopy(party pool.Party, c *centre) {
+	client := operator.Client{URL: "http://" + c.api, Region: party.ID, HTTP: p.http}
+	p.until(c.dir+" is ready", func() bool { return client.Ready(p.t.Context()) == nil })
 }
+
+// turnTo has the agent's desk write to a centre. The caller must hold the desk's lock.
+func (p *trial) turnTo(party pool.Party, c *centre) { p.hosts[party].url = "http://" + c.api }
 
 func (p *trial) committed(party pool.Party) uint64 {
 	var d struct{ Latest struct{ Interval uint64 } }
@@ -77,19 +83,6 @@ func (p *trial) isDispatched(party pool.Party) {
 	})
 }
 
-func (p *trial) stopsForGood(c *centre) {
-	p.t.Helper()
-	p.until("the old copy has stopped", func() bool {
-		select {
-		case <-c.process.Done():
-			return true
-		default:
-			return false
-		}
-	})
-	p.fails("is a standby", "agent", c.dir, "--api", c.api)
-}
-
 // A frozen process stands for a machine that is cut off: its links stay open, and it comes back with all that it knew.
 // Its threads run on until one of them has taken the signal, and that one may be in a sync.
 func (p *trial) freeze(c *centre) {
@@ -103,87 +96,34 @@ func (p *trial) freeze(c *centre) {
 
 func (p *trial) thaw(c *centre) { p.check(c.process.Signal(syscall.SIGCONT)) }
 
+// move has a region's other copy speak, with every write that got 204.
+func (p *trial) move(to *centre, cause func()) {
+	p.unchanged(p.desks[0], func() {
+		cause()
+		p.turnTo(victim, to)
+	})
+	p.isDispatched(victim)
+	p.goesOn()
+}
+
 var moves = map[string]func(*trial){
 	"there and back": func(p *trial) {
 		first, backup := p.centres(victim)
-		p.fails("is a standby", "agent", backup.dir, "--api", backup.api)
-		p.fails("another copy of the agent is running", "takeover", backup.dir, "--api", backup.api)
-		move := func(to *centre, lose func()) {
-			p.unchanged(p.desks[0], func() {
-				lose()
-				began := time.Now()
-				p.takeOver(victim, to)
-				p.until("the standby is ready", func() bool { return p.ready(victim) })
-				p.t.Log("the move took", time.Since(began))
-			})
-			p.isDispatched(victim)
-		}
-		move(backup, func() { p.freeze(first) })
+		p.move(backup, func() { p.freeze(first) })
 		p.thaw(first)
-		p.stopsForGood(first)
-		p.goesOn()
-		move(first, backup.process.Kill)
-		p.fails("a standby has taken over", "agent", backup.dir, "--api", backup.api)
-		p.fails("is a standby", "pool", "rotate", backup.dir)
+		p.move(first, func() { p.tieline("handover", first.dir) })
+		p.move(backup, func() { p.tieline("handover", backup.dir) })
+		p.move(first, backup.process.Kill)
 	},
 	"with a replica's site": func(p *trial) {
 		first, backup := p.centres(victim)
-		p.unchanged(p.desks[0], func() {
+		p.move(backup, func() {
 			first.process.Kill()
 			p.Kill(pool.Replica(1))
-			began := time.Now()
-			out, err := p.command("takeover", backup.dir, "--api", first.api, "--exit")
-			if p.t.Log("the move took", time.Since(began)); err != nil {
-				p.t.Fatal(out)
-			}
-			h := p.hosts[victim]
-			h.spec.Args, h.process = []string{"agent", backup.dir, "--api", first.api}, nil
-			p.start(victim)
 		})
-		p.isDispatched(victim)
-	},
-	// The far side has some replicas, two agents and the old copies of two more, of seven. Standbys would give this side a quorum.
-	"two at once behind a partition": func(p *trial) {
-		away, movers := []pool.Party{pool.Agent(6), pool.Agent(7)}, []pool.Party{pool.Agent(1), pool.Agent(2)}
-		for id := 1; id <= p.Replicas/2; id++ {
-			away = append(away, pool.Replica(id))
-		}
-		var olds []*centre
-		for _, party := range away {
-			p.freeze(&centre{process: p.Process(party)})
-		}
-		var backups []*centre
-		for _, party := range movers {
-			old, backup := p.centres(party)
-			p.freeze(old)
-			olds, backups = append(olds, old), append(backups, backup)
-		}
-		for i, party := range movers {
-			p.desks[i].mu.Lock()
-			p.takeOver(party, backups[i])
-			p.desks[i].mu.Unlock()
-		}
-		p.until("both standbys run", func() bool {
-			_, errFirst := p.Get(p.t.Context(), movers[0], "/livez")
-			_, errSecond := p.Get(p.t.Context(), movers[1], "/livez")
-			return errFirst == nil && errSecond == nil
-		})
-		before, err := p.Operator(3).Dispatch(p.t.Context())
-		p.check(err)
-		time.Sleep(2 * time.Duration(p.Settings.PeriodMs) * time.Millisecond)
-		after, err := p.Operator(3).Dispatch(p.t.Context())
-		if p.check(err); p.ready(movers[0]) || p.ready(movers[1]) || after.InForce.Interval != before.InForce.Interval {
-			p.t.Fatalf("the standbys have given their side a quorum: %+v", after.Latest)
-		}
-		for _, party := range away {
-			p.thaw(&centre{process: p.Process(party)})
-		}
-		for i, party := range movers {
-			p.until("a standby is ready", func() bool { return p.ready(party) })
-			p.thaw(olds[i])
-			p.stopsForGood(olds[i])
-			p.isDispatched(party)
-		}
+		p.run(victim, first)
+		p.awaitCopy(victim, first)
+		p.move(first, backup.process.Kill)
 	},
 }
 

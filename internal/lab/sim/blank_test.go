@@ -16,7 +16,6 @@ func TestAgentsWithNoStateLetNobodyGoOnFromAShorterHistory(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]lostDisks{
 		"empty disks":                    {},
-		"standbys":                       {standbys: true},
 		"empty disks and an old replica": {oldReplica: true},
 	} {
 		t.Run(name, c.play)
@@ -32,7 +31,7 @@ func TestAnEmptyDiskBesideOldOnesLetsNobodyGoOnFromAShorterHistory(t *testing.T)
 }
 
 // lostDisks says which of the parties that come back have something other than an empty disk.
-type lostDisks struct{ standbys, oldReplica, oldAgent bool }
+type lostDisks struct{ oldReplica, oldAgent bool }
 
 func (c lostDisks) play(t *testing.T) {
 	p := newHandPool(t, 4)
@@ -51,7 +50,6 @@ func (c lostDisks) play(t *testing.T) {
 	}
 	for _, n := range p.agents[:2] {
 		p.swapDisk(n, EmptyDisk)
-		n.copy.Moving = c.standbys
 	}
 	if c.oldAgent {
 		p.agents[1].disk = oldAgentDisk

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +47,7 @@ func TestAProposalSaysWhoGainsOrLosesAStandby(t *testing.T) {
 	for _, have := range []bool{true, false} {
 		before := p.Pool.Current()
 		p.SetStandbys(have, 1)
-		if changes := rosterChanges(before, p.Pool.Current()); len(changes) != 1 {
+		if changes := rosterChanges(before, p.Pool.Current()); len(changes) == 0 || !strings.Contains(changes[0], " standby, ") {
 			t.Errorf("%v: %q", have, changes)
 		}
 	}

@@ -13,27 +13,29 @@ const handoverFile = "handover"
 
 // Copy is the party as its links and votes name it.
 func (p *Party) Copy() pool.Party {
-	if p.Site.Second {
+	if p.Config.Standby {
 		return pool.Standby(p.Config.Party.ID)
 	}
 	return p.Config.Party
 }
 
-// MakeSecondCopy is MakeStandby for a copy that runs beside the first, once the pool has adopted the enrolment that it returns.
-func (p *Party) MakeSecondCopy(joined *pool.Pool, dir string) (*Enrolment, error) {
-	listed := joined.Newest().Member(p.Config.Party)
-	if listed == nil || p.Site.Second {
-		return nil, errors.New("only the first copy of a member's agent can make its standby")
+// MakeStandby makes a copy that runs beside this one, once the pool has adopted the enrolment that it returns.
+func (p *Party) MakeStandby(joined *pool.Pool, dir string) (*Enrolment, error) {
+	if p.Config.Party.IsReplica() {
+		return nil, errors.New("only an agent has a standby: the other replicas stand in for one that is lost")
 	}
-	if err := p.copyTo(dir, Site{Second: true}); err != nil {
+	if err := p.CheckFirstCopy(); err != nil {
 		return nil, err
 	}
-	m := *listed
-	m.Standby = new(pool.StandbyKeys)
-	secret := p.Keys.For(joined.Newest(), m.Party)
+	secret := p.Keys.For(joined.Newest(), p.Config.Party)
 	if secret == nil {
 		return nil, errors.New("the pool lists none of the folder's keys")
 	}
+	if err := p.copyTo(dir); err != nil {
+		return nil, err
+	}
+	m := *joined.Newest().Member(p.Config.Party)
+	m.Standby = new(pool.StandbyKeys)
 	return p.enrol(joined.Founding.Name, m, secret)
 }
 

@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,51 +13,36 @@ import (
 	"tieline.dev/tieline/internal/node/rights"
 )
 
-// SiteFile says whether an agent's folder is the live one. A folder that has never had a standby has none.
-const SiteFile = "site.json"
+// coldFile marked a standby of formats 3 and 4, which had the first copy's whole vote and so must not run beside it.
+const coldFile = "site.json"
 
-// A Site is that file.
-type Site struct {
-	Standby bool   `json:"standby,omitempty"`
-	Term    uint64 `json:"term,omitempty"`   // see vault.Copy
-	Copied  bool   `json:"copied,omitempty"` // likewise
-	Second  bool   `json:"second,omitempty"` // it is the standby that the roster lists, and runs beside the first copy
-}
-
-func (p *Party) loadSite() error {
-	if err := readJSON(p.Path(SiteFile), &p.Site); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// CheckNotCold keeps such a folder from starting unawares.
+func (p *Party) CheckNotCold() error {
+	text, err := os.ReadFile(p.Path(coldFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var site struct{ Standby bool }
+	if err := cmp.Or(err, json.Unmarshal(text, &site)); err != nil {
+		return fmt.Errorf("%s: %w", p.Path(coldFile), err)
+	}
+	if site.Standby {
+		return fmt.Errorf("%s is a cold standby: make it again with 'tieline standby'. If the live copy is lost and "+
+			"its machine is off, remove %s, and this one takes its place", p.Dir, p.Path(coldFile))
 	}
 	return nil
 }
 
-// SaveSite rewrites the file.
-func (p *Party) SaveSite(s Site) error { return writeJSON(p.Path(SiteFile), s, public) }
-
-// CheckLive keeps a standby from running or signing anything.
-func (p *Party) CheckLive() error {
-	if p.Site.Standby {
-		return fmt.Errorf("%s is a standby: to move %s there, run 'tieline takeover %[1]s'", p.Dir, p.Config.Party)
+// CheckFirstCopy keeps a standby from signing for its operator. Only one folder can remember what that has signed.
+func (p *Party) CheckFirstCopy() error {
+	if p.Config.Standby {
+		return fmt.Errorf("%s is a standby: do this in the folder of the first copy", p.Dir)
 	}
-	return nil
+	return p.CheckNotCold()
 }
 
-// MakeStandby copies an agent's folder, but for its data and inputs, which a standby reads from the replicas.
-// It notes in the folder that this has a standby.
-func (p *Party) MakeStandby(dir string) error {
-	if err := p.loadSite(); err != nil {
-		return err
-	}
-	if err := p.copyTo(dir, Site{Standby: true}); err != nil || p.Site != (Site{}) {
-		return err
-	}
-	return p.SaveSite(Site{Copied: true})
-}
-
-func (p *Party) copyTo(dir string, site Site) error {
-	if p.Config.Party.IsReplica() {
-		return errors.New("only an agent has a standby: the other replicas stand in for one that is lost")
-	}
+// copyTo copies an agent's folder, but for its data and inputs, which a standby reads from the replicas.
+func (p *Party) copyTo(dir string) error {
 	joined, err := p.LoadPool()
 	if err != nil {
 		return err
@@ -67,12 +54,9 @@ func (p *Party) copyTo(dir string, site Site) error {
 	if err := makeNew(dir, privateDir); err != nil {
 		return err
 	}
-	// The mark comes first and the config last, so that a copy which is cut short cannot be started.
+	// The config comes last, so that a copy which is cut short cannot be started.
 	standby := &Party{Dir: dir, Config: p.Config}
-	standby.Config.Pool = PoolFile
-	if err := standby.SaveSite(site); err != nil {
-		return err
-	}
+	standby.Config.Pool, standby.Config.Standby = PoolFile, true
 	for _, name := range files {
 		if err := copyFile(p.Path(name), standby.Path(name)); err != nil {
 			return err
@@ -92,7 +76,7 @@ func (p *Party) copyTo(dir string, site Site) error {
 // lastingFiles lists what a standby takes as it is.
 func (p *Party) lastingFiles() (names []string, err error) {
 	err = fs.WalkDir(os.DirFS(p.Dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		skipped := slices.Contains([]string{dataDir, inputsDir, SiteFile, ConfigFile, PoolFile, handoverFile}, name)
+		skipped := slices.Contains([]string{dataDir, inputsDir, coldFile, ConfigFile, PoolFile, handoverFile}, name)
 		switch {
 		case err != nil:
 			return err

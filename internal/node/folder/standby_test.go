@@ -3,6 +3,7 @@ package folder
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -15,19 +16,23 @@ func TestAStandbyPassesOverAFileThatIsBeingWritten(t *testing.T) {
 	ok(live.Confirm(joined, Unstated))
 	ok(os.Symlink("gone", live.Path(temporaryName(RegionFile))))
 	ok(os.WriteFile(live.Path(".notes"), nil, private))
-	ok(live.MakeStandby(standby))
+	must(live.MakeStandby(joined, standby))
 	must(os.Stat(filepath.Join(standby, ".notes")))
 }
 
-func TestMakingAStandbyMarksTheFolderAndKeepsItsTerm(t *testing.T) {
+func TestOnlyTheFirstCopySignsForItsOperator(t *testing.T) {
 	root, joined := separateAt(t, "127.0.0.1:1")
-	dir := Dir(root, pool.Agent(smallGrid().Base()[0].ID))
-	ok(must(Open(dir)).Confirm(joined, Unstated))
-	for before, want := range map[Site]Site{{}: {Copied: true}, {Term: 7}: {Term: 7}, {Standby: true}: {Standby: true}} {
-		ok(must(Open(dir)).SaveSite(before))
-		ok(must(OpenConfig(dir)).MakeStandby(filepath.Join(t.TempDir(), "standby")))
-		if got := must(Open(dir)).Site; got != want {
-			t.Errorf("%+v became %+v", before, got)
+	first, dir := must(Open(Dir(root, pool.Agent(smallGrid().Base()[0].ID)))), filepath.Join(t.TempDir(), "standby")
+	ok(first.Confirm(joined, Unstated))
+	must(first.MakeStandby(joined, dir))
+	draft := &pool.Amendment{Version: 2, Parent: joined.Current().Hash, Reason: "a test"}
+	if _, err := must(Open(dir)).Consent(joined, draft); err == nil || !strings.Contains(err.Error(), "is a standby") {
+		t.Error("a standby's consent gives", err)
+	}
+	for text, cold := range map[string]bool{`{"standby": true}`: true, `{"term": 7}`: false, `{"copied": true}`: false, `{`: true} {
+		ok(os.WriteFile(first.Path(coldFile), []byte(text), public))
+		if err := first.CheckNotCold(); (err != nil) != cold {
+			t.Errorf("%s: %v", text, err)
 		}
 	}
 }

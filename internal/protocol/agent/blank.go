@@ -6,7 +6,7 @@ import (
 )
 
 // An agent is blank from when it knows that it may have forgotten its votes, until it has rejoined. That is so on an empty
-// disk, on one that was restored, and in a standby that takes over. The mark is stored, so that a restart does not lift it.
+// disk, and on one that was restored. The mark is stored, so that a restart does not lift it.
 const blankKey = "blank"
 
 func blankMark(blank *bool) wire.Value { return pool.Fields(func(c *wire.Coder) { c.Bool(blank) }) }
@@ -19,7 +19,6 @@ func (a *Agent) loadBlank() {
 	if wire.Decode(a.cfg.Stored[blankKey], blankMark(&a.blank)) != nil {
 		a.blank = a.decision == nil
 	}
-	a.blank = a.blank || a.vault.writer.Copy().Moving
 	if a.blank {
 		a.signer.MarkBlank()
 		a.out.Put(blankKey, blankMark(&a.blank))
@@ -35,14 +34,11 @@ func (a *Agent) clearBlank() {
 
 // echo is the number that answers a replica's probe, or 0.
 func (a *Agent) echo(replica int) uint64 {
-	if !a.speaksForRegion() {
-		return 0
-	}
 	return a.line.replicas[replica].probe
 }
 
 // witnesses reports whether the agent helps to confirm writes and claims. One that is blank has lost its marks,
 // so it first waits for a majority of the replicas to show that they are not behind.
 func (a *Agent) witnesses() bool {
-	return a.speaksForRegion() && (!a.blank || a.signer.CaughtUp(a.inbox.lock))
+	return !a.blank || a.signer.CaughtUp(a.inbox.lock)
 }

@@ -3,8 +3,6 @@ package agent
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/protocol/message"
-	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 func TestAnAgentIsBlankFromTheLossOfItsStateUntilItRejoins(t *testing.T) {
@@ -29,16 +27,4 @@ func TestAnAgentIsBlankFromTheLossOfItsStateUntilItRejoins(t *testing.T) {
 	MarkRestored(b.stored)
 	b.restart()
 	expect(true, "after a restore")
-}
-
-func TestAStandbyThatWaitsEchoesNoProbe(t *testing.T) {
-	for _, oldIsOff := range []bool{false, true} {
-		b := started(t)
-		b.cfg.OldCopyIsOff = oldIsOff
-		b.vault.writer.Be(vault.Copy{Moving: true})
-		b.send(1, &message.StatusToAgent{Probe: 7})
-		if echoes := b.agentStatus(1).Echo == 7; echoes != oldIsOff {
-			t.Errorf("the old copy is off: %t; it echoes: %t", oldIsOff, echoes)
-		}
-	}
 }

@@ -50,12 +50,10 @@ func (a *Agent) writeIntent() {
 	}
 }
 
-func (a *Agent) hasStandby() bool { return a.isPaired() || a.vault.writer.Copy().HasStandby() }
-
 // recordBid follows the first writeBook of an interval.
 func (a *Agent) recordBid() {
 	v := &a.vault
-	if v.writing && a.hasStandby() && !a.isRecorded() {
+	if v.writing && a.isPaired() && !a.isRecorded() {
 		v.record = record{a.interval, v.intent, v.writer.OwnTip(a.clock.Wall)}
 	}
 }
@@ -63,13 +61,13 @@ func (a *Agent) recordBid() {
 // isRecorded reports whether the record is of the open interval. It may lack the intent, if a standby has been enrolled since.
 func (a *Agent) isRecorded() bool {
 	r := &a.vault.record
-	return r.of == a.interval && (r.intent >= a.interval.number || !a.isPaired())
+	return r.of == a.interval && r.intent >= a.interval.number
 }
 
 // awaitsRecord reports whether the seal of the open interval must wait for the vault.
 func (a *Agent) awaitsRecord() bool {
 	v := &a.vault
-	if a.interval == nil || !a.hasStandby() {
+	if a.interval == nil || !a.isPaired() {
 		return false
 	}
 	return !a.isRecorded() || !v.writer.Confirmed().Includes(v.record.write.Stamp)

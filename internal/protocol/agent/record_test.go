@@ -3,26 +3,30 @@ package agent
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 func TestAnAgentWithAStandbySealsOnlyOnceItsBidIsConfirmed(t *testing.T) {
-	for _, c := range []vault.Copy{{Copied: true}, {Term: 1}} {
-		b := ready(t).close()
-		b.vault.writer.Be(c)
-		if b.seals(b.final()) || !sent[message.Share](b).Auditing {
-			t.Fatal("it seals before any replica has its bid, or does not say that it will answer later")
-		}
-		// The bench's keepers save no entry, so the test answers for them.
-		stored := &vault.Receipt{Holds: b.vault.record.write}
-		if b.send(1, stored); b.seals() {
-			t.Fatal("it seals when one replica has the entry")
-		}
-		if b.send(2, stored); sent[message.Share](b) == nil || !sent[message.Share](b).Sealed {
-			t.Error("it does not seal once the replicas have its note")
-		}
+	b := startedIn(t, pooltest.New(4, 3, pooltest.WithStandby))
+	for replica := 1; replica <= 2; replica++ { // nobody has claimed, so the first copy begins
+		b.send(replica, &message.Watch{Silent: true})
+	}
+	b.admit()
+	b.open()
+	b.close()
+	if b.seals(b.final()) || !sent[message.Share](b).Auditing {
+		t.Fatal("it seals before any replica has its bid, or does not say that it will answer later")
+	}
+	// The bench's keepers save no entry, so the test answers for them.
+	stored := &vault.Receipt{Holds: b.vault.record.write}
+	if b.send(1, stored); b.seals() {
+		t.Fatal("it seals when one replica has the entry")
+	}
+	if b.send(2, stored); sent[message.Share](b) == nil || !sent[message.Share](b).Sealed {
+		t.Error("it does not seal once the replicas have its note")
 	}
 }
 

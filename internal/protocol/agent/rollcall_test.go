@@ -9,10 +9,9 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/vault"
 )
 
-func TestOnlyAFreshAnswerByAPresentKeyMakesAStandbyDecline(t *testing.T) {
+func TestOnlyAFreshAnswerByAPresentKeyMakesAStartDecline(t *testing.T) {
 	p, self := pooltest.New(4, 3), pool.Agent(1)
 	retired := p.Secret(self)
 	p.Rotate(self, func(*pool.Member) {})
@@ -51,26 +50,6 @@ func TestAnAgentAnswersRollCallsOnlySoOften(t *testing.T) {
 	for _, answered := range []bool{true, false} {
 		if b.send(1, &message.RollCall{}); (sent[message.Present](b) != nil) != answered {
 			t.Errorf("it answers: %t", !answered)
-		}
-	}
-}
-
-func TestAStandbyNeitherVotesNorEchoesUntilItHasTakenOver(t *testing.T) {
-	for _, c := range []struct {
-		regions          int
-		oldIsOff, echoes bool
-	}{{regions: 4}, {regions: 4, oldIsOff: true, echoes: true}, {regions: 3, echoes: true}} {
-		b := startedIn(t, pooltest.New(c.regions, 3))
-		challenge := sent[message.AgentStatus](b).Challenge
-		b.cfg.OldCopyIsOff = c.oldIsOff
-		b.vault.writer.Be(vault.Copy{Moving: true})
-		b.vault.writer.Claim(b.now)
-		b.vault.writer.Step(b.now) // its offers are lost
-		for replica := 2; replica >= 1; replica-- {
-			b.send(replica, &message.StatusToAgent{Challenge: challenge}, &vault.Marks{Version: 1, Ticks: []uint64{1}})
-		}
-		if echoes := sent[vault.Marks](b) != nil; b.signer.Rejoined() || echoes != c.echoes {
-			t.Errorf("%+v: it may vote: %t; it echoes: %t", c, b.signer.Rejoined(), echoes)
 		}
 	}
 }

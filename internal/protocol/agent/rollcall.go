@@ -12,15 +12,11 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// Two live copies of an agent count as a faulty one. So a standby that is told to take over passes two gates.
-//
-// First it calls the roll, and declines if a running copy answers through any replica. The answer is signed, and is to
-// a fresh number, so a liar can neither make one up nor repeat one.
-//
-// Then it claims the vault, and votes only once that claim is confirmed. That takes every replica, or a majority of them
-// with a quorum of the other agents. Behind a partition, standbys therefore get no side a quorum that it lacked.
+// Two runs of one copy of an agent count as a faulty one. So a folder that starts in a new place calls the roll, and
+// declines if a running copy answers through any replica. The answer is signed, and is to a fresh number, so a liar can
+// neither make one up nor repeat one.
 
-// A RollCall is the first gate. It needs no Agent, whose links would displace those of a running copy.
+// A RollCall needs no Agent, whose links would displace those of a running copy.
 type RollCall struct {
 	Message message.RollCall
 
@@ -31,7 +27,7 @@ type RollCall struct {
 	heardBy  int
 }
 
-// ErrRunning is why a standby declines.
+// ErrRunning is why a start declines.
 var ErrRunning = errors.New("another copy of the agent is running")
 
 // NewRollCall begins one with a nonce that has just been drawn. Its times count from now.
@@ -57,7 +53,7 @@ func (c *RollCall) Receive(replica int, m *message.Present) {
 	}
 }
 
-// Verdict reports whether the call is over, and why the standby must decline, if it must. A replica keeps its link to a
+// Verdict reports whether the call is over, and why the start must decline, if it must. A replica keeps its link to a
 // machine that has lost its power for a while, and a liar may say nothing. So silence is waited for only so long.
 func (c *RollCall) Verdict(now time.Duration) (over bool, err error) {
 	roster := c.pool.Current()
@@ -86,12 +82,4 @@ func (a *Agent) onRollCall(from int, m *message.RollCall) {
 	if a.line.replicas[from].rollCall.Due(a.clock.Running, limits.Heartbeat/2) {
 		a.out.Post(pool.Replica(from), a.signer.Present(m))
 	}
-}
-
-// speaksForRegion reports whether the agent counts towards the quorums of probes and claims. A standby that waits for its
-// claim does not, since the old copy may count on the other side of a partition. The exception is a pool that needs every
-// agent, where no claim could be confirmed without it. That forks nothing while one agent has no standby.
-func (a *Agent) speaksForRegion() bool {
-	roster := a.pool.Current()
-	return !a.vault.writer.Copy().Moving || a.cfg.OldCopyIsOff || roster.Quorum() == len(roster.Agents)
 }
