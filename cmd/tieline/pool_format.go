@@ -37,11 +37,8 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 // Each operator asks before it consents, because a consent cannot be taken back: whoever has
 // collected enough of them can make the switch at any time, ready or not.
 func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment, own pool.Party) error {
-	next, err := p.Preview(a)
-	if err != nil {
-		return err
-	}
-	switches, addsStandbys := a.Format != 0 && !a.RetiresRules(), len(admin.NewStandbys(p.Newest(), next)) > 0
+	next, err := p.Preview(a) // which fails for 'pool amend', whose pool has the amendment already
+	switches, addsStandbys := a.Format != 0 && !a.RetiresRules(), err == nil && len(admin.NewStandbys(p.Newest(), next)) > 0
 	if s.offline || !switches && !addsStandbys {
 		return nil
 	}
@@ -71,8 +68,10 @@ func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment
 		return fmt.Errorf("a switch of format or a new standby takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
 			roster.Majority(), errors.Join(failures...))
 	}
-	if err := admin.CheckStandbys(p.Current(), next, accounts); err != nil || !switches {
-		return err
+	if addsStandbys {
+		if err := admin.CheckStandbys(p.Current(), next, accounts); err != nil || !switches {
+			return err
+		}
 	}
 	return admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite)
 }

@@ -37,7 +37,7 @@ func (k *keys) reload() {
 		return
 	}
 	k.loaded = time.Now()
-	if ring, err := folder.ReadKeys(k.dir, k.self); err == nil {
+	if ring, err := folder.ReadKeys(k.dir, k.self.Member()); err == nil {
 		k.ring = folder.Extend(k.ring, ring)
 	}
 }

@@ -125,6 +125,8 @@ func (h *host) collect(out chan<- prometheus.Metric, committed uint64, notice *s
 	s.gauge("roster_version", "The version of pool.json in force.", float64(roster.Version))
 	s.gauge("roster_replicas", "Replicas in the pool.", float64(len(roster.Replicas)))
 	s.gauge("roster_agents", "Agents in the pool.", float64(len(roster.Agents)))
+	s.gauge("roster_standbys", "Standbys in the pool.", float64(len(roster.Standbys)))
+	s.gauge("roster_spare_halves", "Halves of a vote that the pool can do without. A region with no standby has two.", float64(roster.SpareHalves()))
 	s.gauge("period_seconds", "The time between intervals; 0 if they open on demand.", float64(roster.Settings.PeriodMs)/1000)
 	var pending uint64
 	if notice.Covers(committed + 1) {

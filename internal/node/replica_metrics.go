@@ -81,6 +81,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	s.gauge("turn", "The present turn, which rises with each change of leader, and starts again when a replica's keys change.",
 		float64(signed.ShownTurn(v.Turn)))
 	s.gauge("agent_links", "Links to agents that are up.", float64(r.agentCount.Load()))
+	s.gauge("standby_links", "Links to standbys that are up.", float64(r.standbyCount.Load()))
 	s.gauge("late_regions", "Regions that are not keeping up with the open interval.", float64(len(v.Late)))
 	s.gauge("absent_regions", "Regions that the open interval goes on without.", float64(len(v.Absent)))
 	for _, out := range v.LeftOut {

@@ -167,11 +167,16 @@ func TestAStandbyIsRotatedBackedUpAndGivenUp(t *testing.T) {
 		}
 
 		edited := &editedPool{testPool: p, self: agent4}
+		updatePool := func() { check(folder.SavePool(first.PoolPath(), p.replicas[1].Pool())) }
+		updatePool()
 		rotated := must(admin.Rotate(first.Dir, admin.RotateOptions{}))
 		check(os.WriteFile(standby.Path(folder.KeysFile), must(os.ReadFile(first.Path(folder.KeysFile))), 0o600))
 		edited.enrolFrom(p.replicas[1].Pool(), rotated, 0)
-		p.save(3)
+		time.Sleep(10 * time.Second)
 		p.until("the standby had the new keys", func() bool { return second.Pool().Current().Version == 3 && votes() })
+		check(first.AskToSpeak()) // either may have claimed first under those
+		p.until("the first copy spoke", func() bool { return !first.IsAskedToSpeak() })
+		p.save(3)
 		p.stop(pool.Agent(3)) // so that the quorum needs both copies
 		p.save(4)
 		p.start(pool.Agent(3))
@@ -186,6 +191,7 @@ func TestAStandbyIsRotatedBackedUpAndGivenUp(t *testing.T) {
 		second.Stop()
 		check(second.Wait())
 		p.until("the replica missed it", func() bool { return len(p.replicas[1].Snapshot().FollowersAway) == 1 })
+		updatePool()
 		edited.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(first.Dir, admin.RotateOptions{KeepKeys: true, NoStandby: true})), 0)
 		p.save(5)
 		p.stop(pool.Agent(3)) // so that it needs the first copy's whole vote

@@ -3,6 +3,7 @@ package live
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -34,7 +35,12 @@ func (p *trial) centres(party pool.Party) (first, backup *centre) {
 	p.run(party, backup)
 
 	dir, poolFile := p.t.TempDir(), filepath.Join(p.Dir, folder.PoolFile)
-	draft, token := filepath.Join(dir, "draft"), p.path(pool.Replica(1), folder.TokenFile)
+	draft, token := filepath.Join(dir, "draft"), filepath.Join(dir, "tokens")
+	var tokens []byte
+	for _, r := range p.replicas() {
+		tokens = fmt.Appendln(tokens, p.hosts[r].url, p.hosts[r].tokens[r])
+	}
+	p.check(os.WriteFile(token, tokens, 0o600))
 	p.tieline("pool", "propose", poolFile, "--enrol", p.path(party, folder.EnrolmentFile), "--reason", "a standby", "--out", draft)
 	a, err := folder.ReadAmendment(draft)
 	p.check(err)

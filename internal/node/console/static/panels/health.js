@@ -10,6 +10,7 @@ const kinds = [
   ['Barred', 'bad', 'Proven to have lied'],
   ['Absent', 'bad', 'Left out, and held at the last set points if there are any'],
   ['No link', 'warn', 'Not connected to the replica that says so'],
+  ['No backup', 'warn', 'One of its two copies is not connected to the replica that says so'],
   ['Late', 'warn', 'Slower than the rounds'],
 ];
 
@@ -21,7 +22,7 @@ export function trouble() {
   const barred = s.barred.filter((p) => p.startsWith('agent-')).map((p) => Number(p.slice('agent-'.length)));
   // Between intervals nobody is absent yet, so the dispatch in force says who was.
   const absent = s.phase === 'idle' ? [...s.absent, ...(known.market?.summary.absent ?? [])] : s.absent;
-  return new Map([...each(s.late, 'Late'), ...each(s.disconnected, 'No link'), ...each(absent, 'Absent'), ...each(barred, 'Barred')]);
+  return new Map([...each(s.followers_away ?? [], 'No backup'), ...each(s.late, 'Late'), ...each(s.disconnected, 'No link'), ...each(absent, 'Absent'), ...each(barred, 'Barred')]);
 }
 
 // regionList names sorted regions. Runs are joined, as a lost machine takes a run.
