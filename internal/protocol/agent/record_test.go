@@ -9,14 +9,18 @@ import (
 	"tieline.dev/tieline/internal/protocol/vault"
 )
 
-func TestAnAgentWithAStandbySealsOnlyOnceItsBidIsConfirmed(t *testing.T) {
+func closedWithStandby(t *testing.T) *bench {
 	b := startedIn(t, pooltest.New(4, 3, pooltest.WithStandby))
 	for replica := 1; replica <= 2; replica++ { // nobody has claimed, so the first copy begins
 		b.send(replica, &message.Watch{Silent: true})
 	}
 	b.admit()
 	b.open()
-	b.close()
+	return b.close()
+}
+
+func TestAnAgentWithAStandbySealsOnlyOnceItsBidIsConfirmed(t *testing.T) {
+	b := closedWithStandby(t)
 	if b.seals(b.final()) || !sent[message.Share](b).Auditing {
 		t.Fatal("it seals before any replica has its bid, or does not say that it will answer later")
 	}
@@ -31,8 +35,7 @@ func TestAnAgentWithAStandbySealsOnlyOnceItsBidIsConfirmed(t *testing.T) {
 }
 
 func TestAnAgentWithAStandbyPromisesNoAnswerToADispatchThatItLacks(t *testing.T) {
-	b := ready(t).close()
-	b.vault.writer.Be(vault.Copy{Copied: true})
+	b := closedWithStandby(t)
 	b.send(1, b.final(func(rd *signed.Round) { rd.Draft.Head.Rounds[0]++ }))
 	if share := sent[message.Share](b); share == nil || share.Auditing {
 		t.Errorf("its share is %+v", share)
