@@ -153,10 +153,8 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		}
 		s := n.collect(out, state.Committed, state.Notice, inForce)
 		s.flag("recovering", "1 from a start until the party has caught up.", !state.Rejoined)
-		if state.Roster.HasStandby(n.self.ID) {
-			s.flag("follows", "1 while the region's other copy speaks for it.", state.Follows)
-			s.flag("votes", "1 while this copy is caught up, linked and seated.", state.Ready())
-		}
+		s.flag("follows", "1 while the region's other copy speaks for it.", state.Follows)
+		s.flag("votes", "1 while this copy is caught up, linked and seated.", state.Ready())
 		s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(state.Round))
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
 		if inForce != nil && state.Decision.Part != nil {
