@@ -1,6 +1,6 @@
 # Hot standbys: what is built, and what is left
 
-[unfinished.patch](unfinished.patch) is a series of 14 commits on `9a199c80`. Apply it with `git am`. [The decision](../standbys.md) has the rules, and their numbers are used here.
+[The decision](../standbys.md) has the rules, and their numbers are used here.
 
 With it, a region's two copies vote, and one takes over by itself, in the simulator and on real processes. It deletes `takeover`, terms and `--old-copy-is-off`.
 It is kept out of the product because nobody has attacked it or read it a second time, and the sweeps have not been run since the follower began to read the vault.
