@@ -2,7 +2,6 @@ package agent
 
 import (
 	"testing"
-
 )
 
 func TestAnAgentIsBlankFromTheLossOfItsStateUntilItRejoins(t *testing.T) {
