@@ -252,4 +252,4 @@ Neither program had a refusal or a central solve. Two new runs logged a deposal 
     tieline solve W --out R
 
 `judge-large` passes the first three intervals of `8b31f4be`, and fails the fourth, which is feasible and was refused: "region 1: an abridged report does not fit the report that it adds to". `6625f1a4` refuses it too, in 73 s for the whole run.
-That is R34. The region has 18,278 buses. By reading, its offers times its monitored lines pass `maxPlacedFactors` in `Report.RestoredWithin`, and the region does not hold its own answer to that bound. This is not confirmed.
+That was R34, which [is mended](../bugs/market/offers-of-reserve-counted-as-factors.md). The region has 18,278 buses.

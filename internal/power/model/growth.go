@@ -71,7 +71,7 @@ func (r *Report) RestoredWithin(earlier *Report, memory int) (*Report, error) {
 	}
 	errMisfit := errors.New("an abridged report does not fit the report that it adds to")
 	added := len(r.Monitored)
-	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > r.Placing().mostFactors() {
+	if earlier.Bids == nil || len(earlier.Bids.Offers)+len(r.Bids.Offers) > MaxBids {
 		return nil, errMisfit
 	}
 	whole, tails := *r, r.Bids.Abridged.Tails

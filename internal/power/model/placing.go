@@ -75,6 +75,17 @@ func (p *Placing) mostFactors() int {
 	return maxPlacedFactors
 }
 
+// factors counts those that the offers will have in a report of so many columns. It must not count more than Bids.TooMany,
+// which is all that an honest sender goes by. So it leaves out the offers that inject nothing.
+func (p *Placing) factors(columns int) (count int) {
+	for _, bus := range p.Buses {
+		if bus != p.Mesh.Nowhere() {
+			count += columns
+		}
+	}
+	return count
+}
+
 func (p *Placing) distinctBuses() int {
 	return len(slices.Compact(slices.Sorted(slices.Values(p.Buses))))
 }
@@ -134,7 +145,7 @@ func (r *Report) checkPlacing() error {
 		return errors.New("each of a report's offers needs a bus in its mesh")
 	case len(p.Lines) != len(r.Monitored) || !within(p.Lines, len(p.Mesh.Edges)):
 		return errors.New("each of a report's monitored lines needs an edge in its mesh")
-	case len(p.Lines) > min(len(p.Mesh.Edges), MaxPlacedLines) || len(p.Buses)*len(r.BaseMW) > maxPlacedFactors:
+	case len(p.Lines) > min(len(p.Mesh.Edges), MaxPlacedLines) || p.factors(len(r.BaseMW)) > maxPlacedFactors:
 		return errors.New("a report places too many offers and lines")
 	}
 	return nil

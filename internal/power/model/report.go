@@ -259,7 +259,7 @@ func (r *Support) valid(e *Equivalent, size int) bool {
 // Code implements wire.Value.
 func (r *Report) Code(c *wire.Coder) {
 	c.Floats(&r.BaseMW)
-	wire.Each(c, &r.Slopes, MaxBoundaryBuses+MaxMonitored, codeSlopes)
+	wire.Each(c, &r.Slopes, maxColumns, codeSlopes)
 	wire.Optional(c, &r.Bids)
 	wire.List(c, &r.Entries, MaxReportEntries)
 	wire.List(c, &r.Intakes, MaxBoundaryBuses)

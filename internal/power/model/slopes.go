@@ -32,7 +32,7 @@ func codeSlopes(c *wire.Coder, row *[]float64) {
 	short := isShort(*row)
 	c.Bool(&short)
 	if short {
-		wire.Each(c, row, MaxBoundaryBuses+MaxMonitored, codeShort)
+		wire.Each(c, row, maxColumns, codeShort)
 		return
 	}
 	c.Floats(row)

@@ -260,6 +260,6 @@ func (t *Tangents) Code(c *wire.Coder) {
 
 // Code implements wire.Value.
 func (x *Intake) Code(c *wire.Coder) {
-	wire.Each(c, &x.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)
+	wire.Each(c, &x.ShiftFactors, maxColumns, codeMostlyZero)
 	codeMostlyZero(c, &x.OnEntry)
 }

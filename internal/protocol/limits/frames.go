@@ -2,12 +2,15 @@ package limits
 
 import (
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// UnitsIn counts the pieces of a region's offers, its awards, and a shortage and a surplus at each bus.
-func UnitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1+grid.MaxProducts) + 2*e.Buses }
+// UnitsIn counts the pieces of a region's offers, its awards, and the shortages and surpluses at each bus.
+func UnitsIn(e pool.Extent) int {
+	return e.Gens*(grid.MaxCurvePoints+1+grid.MaxProducts) + model.MaxBusUnits*e.Buses
+}
 
 // MaxRequested is how many digests a GetByDigest may hold, in a pool of so many agents.
 func MaxRequested(agents int) int { return 2*agents + RoundWindow }
@@ -24,6 +27,8 @@ const (
 	leastOwnCeiling = 2 << 20
 	// bytesPerEquipment is many times what a round or a dispatch needs for a bus, a generator or a branch.
 	bytesPerEquipment = 256
+	// resultBytesPerEquipment is what a result may take for each of those. It is left a quarter of a report's frame: see AnswerBytes.
+	resultBytesPerEquipment, resultsPerCeiling = 96, 4
 	// MemoryPerByte is what a frame of the largest size may take in memory for each of its bytes.
 	// What is large is mostly floats, which take as much, and terms, which take 1.6 times.
 	MemoryPerByte = 2
@@ -42,11 +47,11 @@ func Ceiling(x *pool.Extents) int {
 }
 
 // ReportCeiling bounds any region's report. It grows with the matrices of the widest region: the
-// terms of its lines, and the slopes or bids of its generators.
+// terms of its lines, and the slopes or bids of its generators. With few ties and generators, its result is the larger part.
 func ReportCeiling(x *pool.Extents) int {
 	w := x.Widest
 	terms, slopes := 10*(w.Lines+w.Ties)*min(w.Ties, w.Buses), 8*w.Gens*(w.Lines+w.Ties)
-	return max(leastReportCeiling, 3*terms+slopes)
+	return max(leastReportCeiling, 3*terms+slopes, resultsPerCeiling*resultBytesPerEquipment*(w.Buses+w.Gens+w.Lines+w.Ties))
 }
 
 // OwnCeiling bounds what a region says of itself: twice a bid for each of its units,

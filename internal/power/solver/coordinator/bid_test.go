@@ -249,7 +249,7 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 			t.Errorf("a report passed with %s", name)
 		}
 	}
-	const most = grid.MaxCurvePoints + 1 + 2*2 // the pieces of one curve, and two buses' shortages and surpluses
+	const most = grid.MaxCurvePoints + 1 + 2*model.MaxBusUnits // the pieces of one curve, and two buses' shortages and surpluses
 	for _, n := range []int{most, most + 1} {
 		r := model.Report{Bids: &model.Bids{Offers: make([]model.Bid, n-1), Aggregates: make([]model.Bid, 1)}}
 		if err := check.Report(&r, e, &grid.Outline{GenBuses: []int{1}}, 2); (err == nil) != (n == most) {
