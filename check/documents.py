@@ -99,6 +99,13 @@ def encode_ruled(r: Json) -> bytes:
     return uint(2**20 + 1) + listed(r["ruled"], lambda s: uint(s.get("network") or 2**30 + s["link"]) + doubles(s["mw"])) if "ruled" in r else b""
 
 
+def encode_starts(r: Json) -> bytes:
+    starts = r.get("starts", [])
+    stores = [g for g in starts if "mwh" in g]
+    energies = uint(2**20 + 3) + series(stores, "gen", "mwh") + uint(*(g["covered"] for g in stores)) if stores else b""
+    return energies + series(starts, "gen", "mw", exact=True)
+
+
 def encode_stores(d: Json, r: Json) -> bytes:
     stores = [g for g in d["generators"] if g["region"] == r["region"] and "mwh" in g]
     need(stores or "adder_cost" not in r, "a region has an adder_cost, but no store")
@@ -462,7 +469,7 @@ def leaf(d, r, roster):
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"]), encode_awards_and_losses(d, r)),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
-                      series(r.get("starts", []), "gen", "mw", exact=True), series(own_prices, "gen", "lmp", True) if own_prices or parts else b"", parts),
+                      encode_starts(r), series(own_prices, "gen", "lmp", True) if own_prices or parts else b"", parts),
                digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r), link_flows(d, region), encode_lost(d, region)),
                digest("exchanges", uint(len(exchanges)), *exchanges))
     return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), raw(r.get("inputs_commitment", NONE)),

@@ -416,7 +416,8 @@ components:
           type: array
           description: |
             Makes a generator a store, as `stores.md` describes, with these bounds on its energy and these efficiencies.
-            Its first entry needs all four, and later what is left out stays. Its limits must allow 0 MW, and its curve have at most 30 points.
+            Its first entry needs all four, and later what is left out stays. An efficiency may be 0 only if all four are, which ends the store.
+            Its limits must allow 0 MW, and its curve have at most 30 points.
           items:
             type: object
             additionalProperties: false
@@ -424,7 +425,7 @@ components:
             minProperties: 2
             properties:
               {gen: {$ref: "#/components/schemas/Reference"}, min_mwh: {type: number, minimum: 0}, max_mwh: {type: number, minimum: 0},
-               charge: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1}, discharge: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1}}
+               charge: {type: number, minimum: 0, maximum: 1}, discharge: {type: number, minimum: 0, maximum: 1}}
         energy:
           type: array
           description: A store's measured energy as this interval opens, for this interval alone. Without it, that follows from the last dispatch that covered the region.

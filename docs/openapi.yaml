@@ -880,6 +880,8 @@ components:
                   properties:
                     gen: {type: integer}
                     mw: {type: number}
+                    mwh: {type: number, description: "A store's energy in the last dispatch that covered it."}
+                    covered: {type: integer, description: "That dispatch's interval. Only a store has it."}
               checked_contingencies: {type: integer, description: "Among its lines, and the ties that start in it."}
               skipped_contingencies: {type: integer}
               singular_contingencies: {type: integer}

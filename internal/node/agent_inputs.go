@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/storage"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -147,16 +149,16 @@ func (n *agentNode) notePassed(s agent.Status) {
 		p = n.machine.Pool()
 	}
 	var saved inputs.Saved
-	var stored []int
+	stores := map[int]storage.Signed{}
 	if covered(s.Decision) != 0 {
 		part := s.Decision.Part
 		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
-		for _, e := range part.Outputs.Energies {
-			stored = append(stored, e.Gen)
-		}
 		if roster, err := s.Decision.Dispatch().Roster(p); err == nil {
 			saved.Version, saved.Offers = roster.Version, roster.Settings.Offers
 		}
+	}
+	if s.Decision != nil && s.Decision.Part != nil {
+		s.Decision.Part.NoteStores(stores)
 	}
 	if s.Decision != nil {
 		if roster, err := p.Roster(s.Decision.Latest.Voters); err == nil {
@@ -164,7 +166,7 @@ func (n *agentNode) notePassed(s agent.Status) {
 		}
 	}
 	n.inputs.NoteLeaving(p.Newest().Member(n.self) == nil)
-	n.inputs.NoteEnergies(stored)
+	n.inputs.NoteEnergies(slices.Sorted(maps.Keys(stores)))
 	n.inputs.Passed(s.Committed, saved)
 }
 

@@ -36,7 +36,9 @@ func (s *Store) storeFaults(c *contents) (all []schedule.StoreFault) {
 		all = slices.AppendSeq(all, counted.StoreFaults(p.region.Gens, p.first, p.last))
 		if err := s.outlook.At(uint64(p.first)).NoStores; err != nil {
 			for _, given := range counted.Inputs(&grid.Region{Gens: p.region.Gens}, p.last).Stores {
-				all = append(all, schedule.StoreFault{Interval: p.first, Gen: given.Gen, Err: grid.About("generator", given.Gen, err)})
+				if !given.Ends() {
+					all = append(all, schedule.StoreFault{Interval: p.first, Gen: given.Gen, Err: grid.About("generator", given.Gen, err)})
+				}
 			}
 		}
 	}
@@ -88,7 +90,7 @@ func checkCorrectedStores(terms Terms, changes grid.Inputs) error {
 	return nil
 }
 
-// storeWarnings describes each store that will be idle, and each that will be bid as if its energy had no end.
+// storeWarnings describes each store that will be idle.
 func (s *Store) storeWarnings() (all []string) {
 	named := map[int]bool{}
 	for _, f := range s.storeFaults(&s.contents) {
@@ -109,14 +111,14 @@ func (s *Store) storeWarnings() (all []string) {
 	isStore := map[int]bool{}
 	for _, given := range in.Stores {
 		isStore[given.Gen] = true
-		if _, has := slices.BinarySearch(s.stored, given.Gen); !has && !named[given.Gen] {
+		if _, has := slices.BinarySearch(s.stored, given.Gen); !has && !named[given.Gen] && !given.Ends() {
 			all = append(all, fmt.Sprintf("%s is a store with no known energy, and is bid at 0 MW until it has a reading", r.Label(grid.GenKind, given.Gen)))
 		}
 	}
 	for _, gen := range s.stored {
 		if !isStore[gen] && r.Gen(gen) != nil {
 			all = append(all, fmt.Sprintf("%s is a store in the dispatch in force, but no input says so for interval %d: "+
-				"its energy will not limit it until it is given under stores again", r.Label(grid.GenKind, gen), next))
+				"it is bid at 0 MW until it is given under stores again, with a reading, or with four figures of 0 if it is a store no longer", r.Label(grid.GenKind, gen), next))
 		}
 	}
 	return all

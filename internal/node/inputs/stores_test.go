@@ -93,3 +93,21 @@ func TestAfterALossOnlyARegionWithAStoreAwaitsItsLists(t *testing.T) {
 	a.ExpectAwaited(append(without, "stores", "worth")...)
 	expectWarning(a, "generator 1 is a store in the dispatch in force, but no input says so")
 }
+
+func TestOnlyFourFiguresOfZeroEndAStore(t *testing.T) {
+	a, zero := New(t), new(0.0)
+	a.Expect(a.Put(1, 0, grid.Inputs{Stores: []grid.StoreSetting{aStore}, Worth: aWorth, Energy: aReading}), nil)
+	a.Expect(a.Put(2, 0, storing(grid.StoreSetting{Gen: 1, Charge: zero})), inputs.ErrInvalid)
+	a.Expect(a.WriteFile("stores.csv", "interval,gen,min_mwh,max_mwh,charge,discharge\n2,1,0,0,0,0\n"), nil)
+	a.Expect(a.Put(3, 0, grid.Inputs{Energy: aReading}), inputs.ErrInvalid)
+	a.Expect(a.Put(3, 0, storing(grid.StoreSetting{Gen: 1, MaxMWh: new(40.0)})), inputs.ErrInvalid)
+	a.Expect(a.Put(3, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 1, Limits: &grid.Limits{MinMW: 5, MaxMW: 9}}}}), nil)
+	a.Dispatch(1)
+	a.NoteEnergies([]int{1})
+	if data, _ := a.Open(2, false); data == nil || !data.Store(1).Ends() {
+		t.Errorf("it is bid as %+v", data)
+	}
+	if all := a.Warnings().All(); slices.ContainsFunc(all, func(w string) bool { return strings.Contains(w, "store") }) {
+		t.Errorf("the warnings are %q", all)
+	}
+}

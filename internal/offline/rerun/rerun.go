@@ -65,7 +65,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		}
 		for i := range previous.Parts {
 			maps.Copy(c.startsMW, previous.Parts[i].SetPointsMW())
-			previous.Parts[i].Outputs.NoteStores(c.stores, previous.Parts[i].Covered)
+			previous.Parts[i].NoteStores(c.stores)
 		}
 	}
 	for _, b := range bids {

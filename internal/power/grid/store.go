@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 // A StoreSetting makes a generator a store, and replaces whichever it has of that one's figures.
-// A generator's first must have all four.
+// A generator's first must have all four. With four of 0 it Ends the store.
 type StoreSetting struct {
 	Gen    int      `json:"gen"`
 	MinMWh *float64 `json:"min_mwh,omitempty"`
@@ -25,6 +26,12 @@ type StoreSetting struct {
 	// These are efficiencies: the share of what is taken that is stored, and of what is drawn that reaches the bus.
 	Charge    *float64 `json:"charge,omitempty"`
 	Discharge *float64 `json:"discharge,omitempty"`
+}
+
+// Ends reports whether the setting says that its generator is a store no longer.
+func (s StoreSetting) Ends() bool {
+	isOther := func(figure *float64) bool { return figure == nil || *figure != 0 }
+	return !slices.ContainsFunc([]*float64{s.MinMWh, s.MaxMWh, s.Charge, s.Discharge}, isOther)
 }
 
 // A Reading is a store's measured energy as an interval opens. Like Telemetry, it holds for that interval alone.
@@ -79,12 +86,18 @@ func (r *Region) Store(gen int) *Store { return find(r.Stores, gen) }
 func (s StoreSetting) Validate() error {
 	lowMWh, highMWh := *cmp.Or(s.MinMWh, new(0.0)), *cmp.Or(s.MaxMWh, new(0.0))
 	err := cmp.Or(checkAmount("min_mwh", lowMWh, MaxMWh), checkAmount("max_mwh", highMWh, MaxMWh),
-		checkEfficiency("charge", s.Charge), checkEfficiency("discharge", s.Discharge))
+		checkEfficiency("charge", s.Charge, 0), checkEfficiency("discharge", s.Discharge, 0))
 	return About("generator", s.Gen, err)
 }
 
-func checkEfficiency(name string, share *float64) error {
-	if share == nil || *share > 0 && *share <= 1 {
+// CheckEfficiencies allows none of 0, which Validate lets by for the sake of Ends.
+func (s StoreSetting) CheckEfficiencies() error {
+	const least = math.SmallestNonzeroFloat64
+	return cmp.Or(checkEfficiency("charge", s.Charge, least), checkEfficiency("discharge", s.Discharge, least))
+}
+
+func checkEfficiency(name string, share *float64, least float64) error {
+	if share == nil || *share >= least && *share <= 1 {
 		return nil
 	}
 	return fmt.Errorf("%s is %g, but must be an efficiency above 0 and at most 1, such as 0.92", name, *share)
@@ -123,19 +136,24 @@ func (s Store) Check(g *Gen) error {
 	switch {
 	case s.StoreSetting == StoreSetting{Gen: s.Gen} && (s.ReadingMWh != nil || s.Worth != nil):
 		err = ErrNoStore
+	case s.Ends() && s.ReadingMWh != nil:
+		err = ErrNoStore
+	case s.Ends():
 	case s.MinMWh == nil || s.MaxMWh == nil || s.Charge == nil || s.Discharge == nil:
 		err = errors.New("a store's first entry needs all of min_mwh, max_mwh, charge and discharge")
 	case *s.MinMWh > *s.MaxMWh:
 		err = fmt.Errorf("min_mwh %g is above max_mwh %g", *s.MinMWh, *s.MaxMWh)
 	case g.MinMW > 0 || g.MaxMW < 0:
 		err = fmt.Errorf("its limits are %g to %g MW, but a store's must allow 0 MW", g.MinMW, g.MaxMW)
+	default:
+		err = s.CheckEfficiencies()
 	}
 	return About("generator", s.Gen, err)
 }
 
 // CheckOffered is Check for a generator as its operator gave it, before any offer cap has added a point to its curve.
 func (s Store) CheckOffered(g *Gen) error {
-	if len(g.Curve) > MaxStorePoints {
+	if len(g.Curve) > MaxStorePoints && !s.Ends() {
 		return fmt.Errorf("generator %d: its curve has %d points, but a store's may have at most %d", g.ID, len(g.Curve), MaxStorePoints)
 	}
 	return s.Check(g)

@@ -49,10 +49,12 @@ func (o *Outputs) ListStores(data *grid.Region) {
 func (o *Outputs) Offered(data *grid.Region, rules storage.Rules) *grid.Region {
 	read := *data
 	read.Stores = slices.Clone(data.Stores)
-	for i, s := range read.Stores {
-		read.Stores[i].ReadingMWh = o.Energy(s.Gen)
+	for i := range read.Stores {
+		read.Stores[i].ReadingMWh = nil
 	}
-	offered, _ := storage.Offer(&read, rules, 0, nil) // a store with a fault was idle then too
+	last := map[int]storage.Signed{}
+	o.NoteStores(last, 0)
+	offered, _ := storage.Offer(&read, rules, 0, last) // a store with a fault was idle then too
 	return offered
 }
 
@@ -67,14 +69,13 @@ func (o *Outputs) NoteStores(last map[int]storage.Signed, covered uint64) {
 // codeStores codes nothing for a region that has no energies.
 func (o *Outputs) codeStores(c *wire.Coder) {
 	codeUnlessZero(c, MaxEntries+1, func() bool { return len(o.Energies) == 0 }, func() {
-		codeByID(c, &o.Energies, (*Energy).fields, func(c *wire.Coder, mwh *float64) { codeSteps(c, mwh, StepsPerUnit, 0) })
+		codeByID(c, &o.Energies, (*Energy).fields, codeMWh)
 		c.Float(&o.AdderPerH)
 	})
 }
 
 // validateStores takes outputs whose generators are in order. Another region may take a store over, and carry on from its energy.
 func (o *Outputs) validateStores() error {
-	validMWh := func(mwh float64) bool { return onStep(mwh, StepsPerUnit) && grid.Reading{MWh: mwh}.Validate() == nil }
 	isUnlisted := func(e Energy) bool {
 		_, listed := o.output(e.Gen)
 		return !listed
@@ -86,4 +87,52 @@ func (o *Outputs) validateStores() error {
 		return errors.New("the cost of adders must have at most four decimals, and needs a store")
 	}
 	return nil
+}
+
+func validMWh(mwh float64) bool {
+	return onStep(mwh, StepsPerUnit) && grid.Reading{MWh: mwh}.Validate() == nil
+}
+
+func codeMWh(c *wire.Coder, mwh *float64) { codeSteps(c, mwh, StepsPerUnit, 0) }
+
+// A StartEnergy goes with a store's entry in Starts. It repeats the store's energy in the last dispatch that covered it.
+type StartEnergy struct {
+	Gen     int
+	MWh     float64
+	Covered uint64 // that dispatch's interval
+}
+
+func (e *StartEnergy) fields() (*int, *float64) { return &e.Gen, &e.MWh }
+
+// StartEnergies are ascending.
+type StartEnergies []StartEnergy
+
+// Code codes nothing if there are none. The count of the Starts must come next.
+func (s *StartEnergies) Code(c *wire.Coder) {
+	codeUnlessZero(c, MaxEntries+2, func() bool { return len(*s) == 0 }, func() {
+		codeByID(c, (*[]StartEnergy)(s), (*StartEnergy).fields, codeMWh)
+		for i := range *s {
+			wire.Uint(c, &(*s)[i].Covered)
+		}
+	})
+}
+
+// Validate sees that each goes with one of some starts, which are in order, and dates from before an interval.
+func (s StartEnergies) Validate(starts Starts, interval uint64) error {
+	isStray := func(e StartEnergy) bool {
+		_, listed := (&Outputs{Gens: starts}).output(e.Gen)
+		return !listed || e.Covered == 0 || e.Covered >= interval
+	}
+	if !validByID(s, (*StartEnergy).fields, validMWh) || slices.ContainsFunc(s, isStray) {
+		return errors.New("an energy must go with a start, be sane, and date from an earlier interval")
+	}
+	return nil
+}
+
+// NoteStores is like that of Outputs.
+func (s StartEnergies) NoteStores(last map[int]storage.Signed, starts Starts) {
+	for _, e := range s {
+		mw, _ := (&Outputs{Gens: starts}).output(e.Gen)
+		last[e.Gen] = storage.Signed{Interval: e.Covered, MWh: e.MWh, MW: mw}
+	}
 }

@@ -29,3 +29,15 @@ func TestOnlySaneEnergiesOfARegionsOwnGeneratorsAreValid(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartsEnergyMustBeSaneAndOfAnEarlierInterval(t *testing.T) {
+	starts := Starts{{Gen: 9, MW: 48}}
+	if err := (StartEnergies{{9, 25, 4}}).Validate(starts, 5); err != nil {
+		t.Error(err)
+	}
+	for _, bad := range []StartEnergies{{{8, 25, 4}}, {{9, 2e8, 4}}, {{9, 25, 0}}, {{9, 25, 5}}, {{9, 25, 4}, {9, 25, 4}}} {
+		if bad.Validate(starts, 5) == nil {
+			t.Errorf("%v is taken", bad)
+		}
+	}
+}

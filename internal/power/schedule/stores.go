@@ -115,9 +115,13 @@ func (r *reader) checkStoreInput(gen int, in grid.StoreInput) error {
 	return in.Validate()
 }
 
-func (r *reader) addStore(row []float64) error {
-	s := grid.StoreSetting{Gen: int(row[1]), MinMWh: stated[float64](row[2]), MaxMWh: stated[float64](row[3]),
+func settingOf(row []float64) grid.StoreSetting {
+	return grid.StoreSetting{Gen: int(row[1]), MinMWh: stated[float64](row[2]), MaxMWh: stated[float64](row[3]),
 		Charge: stated[float64](row[4]), Discharge: stated[float64](row[5])}
+}
+
+func (r *reader) addStore(row []float64) error {
+	s := settingOf(row)
 	r.Add(int(row[0]), grid.Inputs{Stores: []grid.StoreSetting{s}})
 	return r.checkStoreInput(s.Gen, s)
 }
@@ -163,7 +167,7 @@ func (s *Schedule) storeChanges(gen, first, last int) []int {
 	}
 	all := slices.Concat([]int{first}, intervalsOf(t.named[gen]), intervalsOf(s.limits[gen]), intervalsOf(s.costs[gen]))
 	for _, n := range slices.Concat(intervalsOf(t.readings[gen]), intervalsOf(t.worths[gen])) {
-		if !t.named.newest(gen, n).value {
+		if !t.named.newest(gen, n).value || t.setting(gen, n).Ends() {
 			all = append(all, n)
 		}
 	}
@@ -191,6 +195,12 @@ func (s *Schedule) checkStore(g grid.Gen, interval int) error {
 
 // checkStores names the first fault among a case's stores, with the line of a row that brings it about.
 func (s *Schedule) checkStores(c *grid.Case, files source) error {
+	neverEnds := func(row []float64) error { // only an agent's inputs can end a store
+		return grid.About("generator", int(row[1]), settingOf(row).CheckEfficiencies())
+	}
+	if err := files(storesCSV.Naming(c.Names.Directory()), neverEnds); err != nil {
+		return err
+	}
 	for fault := range s.StoreFaults(c.Gens, 1, grid.MaxID) {
 		blame := func(row []float64) error {
 			if int(row[0]) == fault.Interval && int(row[1]) == fault.Gen {

@@ -43,43 +43,58 @@ type Signed struct {
 	MWh, MW  float64
 }
 
+// errUndeclared is the fault of a store that has another owner now, or whose rows have been trimmed from a file.
+var errUndeclared = errors.New("it was last dispatched as a store, but no input says that it is one: " +
+	"give it under stores, with a reading, or with four figures of 0 if it is a store no longer")
+
 // Offer returns a region in which each store's limits, curve and offers of reserve are what its energy allows in an
-// interval. last is by generator. A store that has no energy is idle. So is one whose inputs do not go together,
-// and the first such fault is returned: the rest of the region must not sit out for it. Offer never changes data.
+// interval. last is by generator. Whatever is there stays a store until an input ends that, so that no lack of an input
+// can run an empty battery.
+//
+// A store that has no energy is idle. So is one whose inputs are missing or do not go together, and the first such
+// fault is returned: the rest of the region must not sit out for it. Offer never changes data.
 func Offer(data *grid.Region, rules Rules, interval uint64, last map[int]Signed) (_ *grid.Region, fault error) {
-	if len(data.Stores) == 0 {
-		return data, checkStillStores(data, last)
+	isStore := func(g grid.Gen) bool {
+		if given := data.Store(g.ID); given != nil {
+			return !given.Ends()
+		}
+		_, signed := last[g.ID]
+		return signed
+	}
+	if !slices.ContainsFunc(data.Gens, isStore) {
+		return data, nil
 	}
 	next := *data
 	next.Gens, next.Reserves, next.Stored = slices.Clone(data.Gens), slices.Clone(data.Reserves), nil
-	for _, given := range data.Stores {
-		g := next.Gen(given.Gen)
-		s, err := open(given, g, rules, interval, last)
-		own := *g
+	for i, own := range data.Gens {
+		if !isStore(own) {
+			continue
+		}
+		g := &next.Gens[i]
+		s, err := open(data.Store(g.ID), g, rules, interval, last)
 		if s != nil {
 			err = s.offer(g, reservesOf(next.Reserves, g.ID), rules)
 		}
-		if s == nil || err != nil {
-			g.MinMW, g.MaxMW, fault = 0, 0, cmp.Or(fault, err)
+		if s != nil && err == nil {
+			next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own, Worth: s.worth})
 			continue
 		}
-		next.Stored = append(next.Stored, grid.Stored{MWh: s.e, Own: own, Worth: s.worth})
+		g.MinMW, g.MaxMW, fault = 0, 0, cmp.Or(fault, err)
+		if was, signed := last[g.ID]; signed {
+			next.Stored = append(next.Stored, grid.Stored{MWh: idleMWh(was, rules, interval), Own: *g})
+		}
 	}
 	if fault != nil {
 		return &next, fmt.Errorf("a store is bid at 0 MW: %w", fault)
 	}
-	return &next, checkStillStores(data, last)
+	return &next, nil
 }
 
-// checkStillStores names a generator that was last dispatched as a store, and that no input now calls one.
-// Its operator may mean that. But it may have taken the generator over, or have trimmed a file too far.
-func checkStillStores(data *grid.Region, last map[int]Signed) error {
-	for _, g := range data.Gens {
-		if _, was := last[g.ID]; was && data.Store(g.ID) == nil {
-			return fmt.Errorf("generator %d was last dispatched as a store, but no input says that it is one, so its energy does not limit it", g.ID)
-		}
-	}
-	return nil
+// idleMWh is the energy of a store whose figures cannot be used. Since nobody knows when it was full, or what it has
+// lost, it is debited with what it has given and credited with nothing.
+func idleMWh(was Signed, rules Rules, interval uint64) float64 {
+	unknown := store{discharge: 1, h: rules.Market.RampMinutes / 60}
+	return rounded(unknown.carried(was, interval))
 }
 
 // A store is one that has an energy in some interval.
@@ -91,8 +106,11 @@ type store struct {
 	e                 float64 // its MWh as the interval opens
 }
 
-// open returns nil for a store that has no energy.
-func open(given grid.Store, g *grid.Gen, rules Rules, interval uint64, last map[int]Signed) (*store, error) {
+// open returns nil for a store that has no energy. given is nil if no input speaks of it.
+func open(given *grid.Store, g *grid.Gen, rules Rules, interval uint64, last map[int]Signed) (*store, error) {
+	if given == nil {
+		return nil, grid.About("generator", g.ID, errUndeclared)
+	}
 	if err := cmp.Or(rules.Check(), given.Check(g)); err != nil {
 		return nil, err
 	}

@@ -109,11 +109,22 @@ func TestAStoreThatCannotBeBidIsIdle(t *testing.T) {
 	}
 }
 
-func TestAGeneratorThatIsNoLongerCalledAStoreIsNamed(t *testing.T) {
+func TestAStoreThatIsNotDeclaredIdlesAndKeepsItsEnergyUntilAnInputEndsIt(t *testing.T) {
 	data := example(nil)
 	data.Stores = nil
-	if _, err := Offer(data, fiveMinutes, 2, map[int]Signed{9: {1, 25, 48}}); err == nil || !strings.Contains(err.Error(), "generator 9") {
-		t.Errorf("got %v", err)
+	for was, wantMWh := range map[Signed]float64{{1, 25, 48}: 17, {1, 5, 48}: 0, {1, 25, -48}: 25, {2, 17, 0}: 17} {
+		r, err := Offer(data, fiveMinutes, 3, map[int]Signed{9: was})
+		if err == nil || !strings.Contains(err.Error(), "generator 9") {
+			t.Errorf("got %v", err)
+		}
+		if g := r.Gens[0]; g.MinMW != 0 || g.MaxMW != 0 || r.Stored[0].MWh != wantMWh {
+			t.Errorf("after %+v it is %+v, with %+v", was, g, r.Stored)
+		}
+	}
+	zero := new(0.0)
+	data.Stores = []grid.Store{{StoreSetting: grid.StoreSetting{Gen: 9, MinMWh: zero, MaxMWh: zero, Charge: zero, Discharge: zero}}}
+	if r := offer(t, data, fiveMinutes, 3, map[int]Signed{9: {1, 25, 48}}); r.Gens[0].MaxMW != 60 || r.Stored != nil {
+		t.Errorf("a store that has ended is %+v, with %+v", r.Gens[0], r.Stored)
 	}
 }
 

@@ -51,10 +51,10 @@ func (a *Agent) onFormerPart(m *message.FormerPart) error {
 func (a *Agent) signedStores() map[int]storage.Signed {
 	last := map[int]storage.Signed{}
 	for _, part := range a.inbox.former {
-		part.Outputs.NoteStores(last, part.Covered)
+		part.NoteStores(last)
 	}
 	if a.decision != nil && a.decision.Part != nil {
-		a.decision.Part.Outputs.NoteStores(last, a.decision.Part.Covered)
+		a.decision.Part.NoteStores(last)
 	}
 	return last
 }

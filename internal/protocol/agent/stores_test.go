@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -42,9 +41,6 @@ func TestAStoreKeepsItsEnergyUnderAnotherOwnerWhoIsToldIfItIsNotGivenAsOne(t *te
 }
 
 func TestAnEmptyStoreGivesNothingThoughItsNewOwnerHasNotDeclaredIt(t *testing.T) {
-	if openbug.Expect(t, `the empty store is bid at up to`) {
-		return
-	}
 	b := ramping(t)
 	other := b.p.Regions[1]
 	gen := other.Gens[0].ID
@@ -60,9 +56,6 @@ func TestAnEmptyStoreGivesNothingThoughItsNewOwnerHasNotDeclaredIt(t *testing.T)
 }
 
 func TestAStoreKeepsItsEnergyThoughItsRegionWasUndispatched(t *testing.T) {
-	if openbug.Expect(t, `the store has no energy`) {
-		return
-	}
 	b := ramping(t)
 	own := b.p.Regions[0]
 	gen, spare := own.Gens[0].ID, own.Gens[0]
@@ -74,15 +67,20 @@ func TestAStoreKeepsItsEnergyThoughItsRegionWasUndispatched(t *testing.T) {
 	spare.ID = 1000
 	enrol(own.Gens[0], spare)
 	own.Stores = storeOf(gen, new(80.0))
-	b.save()
+	first := b.save()
 	own.Stores = storeOf(gen, nil)
 	enrol(own.Gens[0])
-	away := b.p.SaveAltered(func(parts []dispatch.Part) { parts[0] = dispatch.Undispatched(1) }, 1)
+	holding, _ := dispatch.NewHolding(b.p.Pool, b.p.Pool.Current(), first.Head, []int{1})
+	away := b.p.SaveAltered(func(parts []dispatch.Part) {
+		parts[0] = dispatch.Undispatched(1)
+		holding.Restart(&parts[0], []dispatch.Source{{Part: first.Parts[0]}})
+	}, 1)
 	b.restart()
 	b.admit()
 	b.commit(away)
 	b.open()
-	if b.interval.data.StoredIn(gen) == nil {
-		t.Error("the store has no energy")
+	mw, stored := first.Parts[0].SetPointsMW()[gen], b.interval.data.StoredIn(gen)
+	if mw == 0 || stored == nil || math.Abs(stored.MWh-(80-2*mw/12/0.5)) > 1e-6 {
+		t.Errorf("after two intervals at %v MW it has %+v", mw, stored)
 	}
 }

@@ -36,6 +36,7 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Capacity]():    {"Bus": {buses}},
 	reflect.TypeFor[contingency.Pickup]():      {"Island": {islands}},
 	reflect.TypeFor[model.Energy]():            {"Gen": {anID}},
+	reflect.TypeFor[model.StartEnergy]():       {"Gen": {anID}, "Covered": {aCount}},
 	reflect.TypeFor[grid.Store]():              {"Worth": {atMost(0)}}, // no message has one
 	reflect.TypeFor[grid.Stored]():             {"Worth": {atMost(0)}},
 	reflect.TypeFor[grid.StoreSetting]():       {"Gen": {anID}},

@@ -31,7 +31,8 @@ type Part struct {
 	HeadroomMW uint64
 	Outputs    model.Outputs
 	// Starts are empty unless the region is absent, and Outputs lack some generator's last set point: see starts.go.
-	Starts model.Starts
+	Starts        model.Starts
+	StartEnergies model.StartEnergies
 	// Overloads are as they are in this dispatch, even if the region is absent.
 	Overloads model.Overloads
 	// Curtailed is how far an absent region's held exchange gave way in this dispatch.
@@ -79,7 +80,7 @@ func (p *Part) Equal(q Part) bool {
 	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs && p.HeadroomMW == q.HeadroomMW &&
 		p.Commitment == q.Commitment &&
 		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Starts, q.Starts) && slices.Equal(p.Overloads, q.Overloads) &&
-		slices.Equal(p.Curtailed, q.Curtailed) && p.Listing.Equal(&q.Listing)
+		slices.Equal(p.Curtailed, q.Curtailed) && slices.Equal(p.StartEnergies, q.StartEnergies) && p.Listing.Equal(&q.Listing)
 }
 
 // A Leaf is a Part with its lists hashed: what the Merkle tree holds. Its outputs have two digests,
@@ -99,7 +100,7 @@ func (p *Part) Leaf() Leaf {
 		return Leaf{Region: p.Region, Covered: p.Covered, Inputs: p.Inputs, past: pastLeaf{p.past.Leaf(), p.IsFormat1or2()}}
 	}
 	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, p.Commitment,
-		QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts),
+		QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts, p.StartEnergies),
 		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn, pastLeaf{}}
 }
 
@@ -116,12 +117,13 @@ func QuantitiesDigest(o *model.Outputs) pool.Hash {
 	}))
 }
 
-func PricesDigest(o *model.Outputs) pool.Hash { return pricesDigest(o, nil) }
+func PricesDigest(o *model.Outputs) pool.Hash { return pricesDigest(o, nil, nil) }
 
 // pricesDigest also covers an absent region's starts, which unlike its outputs can change while it is away.
-func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
+func pricesDigest(o *model.Outputs, starts model.Starts, energies model.StartEnergies) pool.Hash {
 	return pool.Digest("prices", pool.Fields(func(c *wire.Coder) {
 		o.CodePrices(c)
+		energies.Code(c)
 		starts.Code(c)
 		if len(o.OwnPrices)+len(o.Parts) > 0 {
 			o.CodeOwnPrices(c)
@@ -188,6 +190,7 @@ func (p *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &p.HeadroomMW)
 	p.Commitment.Code(c)
 	p.Outputs.Code(c)
+	p.StartEnergies.Code(c)
 	p.Starts.Code(c)
 	p.Overloads.Code(c)
 	p.Curtailed.Code(c)

@@ -182,10 +182,11 @@ func (g *Holding) refit(kept Part, b *Basis, checkHoldable func(*model.Frozen) e
 		return kept, nil, err
 	}
 	part := undispatchedAs(f)
-	part.Starts = kept.Starts
+	part.Starts, part.StartEnergies = kept.Starts, kept.StartEnergies
 	if g.now.Settings.Market.RampMinutes > 0 {
 		part.Starts = slices.Concat(kept.Starts, model.Starts(kept.Outputs.Gens))
 		slices.SortFunc(part.Starts, func(a, b model.Output) int { return a.Gen - b.Gen })
+		part.StartEnergies = energiesOf(part.Starts, &kept)
 	}
 	return part, f, nil
 }

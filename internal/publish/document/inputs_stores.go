@@ -20,9 +20,11 @@ func (b *Bid) checkStores(part *dispatch.Part, rules storage.Rules) error {
 		}
 	}
 	due := model.Outputs{Gens: signed.Gens}
-	due.ListStores(signed.Offered(b.Data, rules))
+	offered, signedMW := signed.Offered(b.Data, rules), signed.SetPointsMW()
+	due.ListStores(offered)
 	for _, e := range signed.Energies {
-		if due.Energy(e.Gen) == nil {
+		// A store that the bid does not declare keeps its energy, but only while it idles.
+		if due.Energy(e.Gen) == nil || offered.Store(e.Gen) == nil && signedMW[e.Gen] != 0 {
 			return fmt.Errorf("signed an energy for generator %d, which it did not bid as a store", e.Gen)
 		}
 	}
