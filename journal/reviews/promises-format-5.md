@@ -6,9 +6,9 @@ A short check of `71989ab5`, unchanged and as real processes, by someone who wro
 
 | find | state |
 | --- | --- |
-| [A lent unit came back on old inputs](../bugs/inputs/return-cut-as-an-undoing.md), if its return was cut for the wrong time. | The region's `consent` now declines that. The rest is W37. |
-| [A store that is not declared](../bugs/market/store-that-is-forgotten.md) runs on no energy, and its warning soon goes. | Open: W35 |
-| [An undispatched region's store](../bugs/market/store-that-is-forgotten.md) idles until it is read. | Open: W36 |
+| [A lent unit came back on old inputs](../bugs/inputs/return-cut-as-an-undoing.md), if its return was cut for the wrong time. | The region's `consent` now declines that. The rest was mended later. |
+| [A store that is not declared](../bugs/market/store-that-is-forgotten.md) runs on no energy, and its warning soon goes. | Mended later |
+| [An undispatched region's store](../bugs/market/store-that-is-forgotten.md) idles until it is read. | Mended later |
 | `check/documents.py` knew neither `hold_minutes` nor `mwh`, so it took such a pool for another. The manual and `verify.py` were right. | Mended. It verifies a drill with ten stores, and rejects an altered `mwh`. `check/` still plays no stores. |
 
 The first three each showed twice, and not with the trigger left out.

@@ -138,7 +138,11 @@ func TestAModelThatCallsOffARetirementIsNotScheduledForAfterIt(t *testing.T) {
 	fewer.Gens = fewer.Gens[:1]
 	must(0, m.amend(m.recut(fewer, 20), 20, Checks{}))
 
-	pooltest.WantError(t, m.amend(m.recut(whole, 0), 30, Checks{}), "--first-interval 30")
+	undoing := m.recut(whole, 0)
+	if !undoing.Register.Entry(grid.GenKind, unit).Stays {
+		t.Error("the file does not tell its agent that it calls the retirement off")
+	}
+	pooltest.WantError(t, m.amend(undoing, 30, Checks{}), "--first-interval 30")
 	back := m.recut(whole, 30)
 	must(0, m.amend(back, 30, Checks{}))
 	if back.Counts(grid.GenKind, unit, 19) || !back.Counts(grid.GenKind, unit, 30) {

@@ -80,6 +80,9 @@ func (a *amended) follow() {
 	o := inputs.Outlook{Present: a.rosters[now], Coming: slices.Clone(a.rosters[now+1:])}
 	o.Others = []*pool.Member{{Territory: pool.Territory{Buses: []int{50}, Gens: []int{5}}}}
 	for _, t := range a.rosters {
+		if t.From != 0 && t.Version < o.Present.Version {
+			o.Passed = append(o.Passed, t)
+		}
 		o.Filed, o.ReserveHistory = append(o.Filed, t.Region), append(o.ReserveHistory, t.Reserves)
 		o.Enrolments = append(o.Enrolments, &pool.Member{Territory: pool.TerritoryOf(t.Region), OutsideModel: t.Region.OutsideModel()})
 	}

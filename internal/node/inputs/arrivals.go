@@ -17,6 +17,7 @@ import (
 // unspoken names, for the loads and the offers, a bus or a generator that a file takes over, and that has had no input
 // by an interval. Whatever the region has bid since it came needs none.
 func (s *Store) unspoken(r *grid.Region, interval uint64) map[string]string {
+	r = s.returns.dated(r)
 	buses, gens := s.takenOver(r, grid.BusKind), s.takenOver(r, grid.GenKind)
 	if len(buses)+len(gens) == 0 {
 		return nil

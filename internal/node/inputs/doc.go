@@ -19,6 +19,7 @@
 //	outlook.go   the region's next files, until their time
 //	inforce.go   which inputs count under a file, and uncounted.go: how the rest are named
 //	lowered.go   old offers under a lower rating, and arrivals.go: equipment from another owner
+//	returns.go   equipment whose going was called off too late
 //	bid.go       what an interval opens with, and commitment.go: how the region is bound to that
 //	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas

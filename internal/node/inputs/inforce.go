@@ -27,7 +27,7 @@ func (c *contents) counting(r *grid.Region, through uint64) *schedule.Schedule {
 // over is counting, with other files in place of the contents' own.
 func (c *contents) over(files *schedule.Schedule, r *grid.Region, through uint64) *schedule.Schedule {
 	all := merge(files, c.given, through)
-	all.Confine(c.remodelled.dated(r))
+	all.Confine(c.dated(r))
 	c.ratings.capOffers(all, r)
 	return all
 }

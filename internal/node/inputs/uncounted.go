@@ -43,7 +43,7 @@ func (s *Store) uncounted(held *schedule.Schedule, p period) (all []string) {
 				"have that then", f.Name, n, of.LabelIn(r)))
 		}
 	}
-	dated := s.remodelled.dated(r)
+	dated := s.dated(r)
 	for _, newest := range []map[schedule.Figure]int{held.Newest(p.first), planned} {
 		for _, f := range sortedFigures(newest) {
 			of, n := subjectOf(f), uint64(newest[f])

@@ -83,6 +83,9 @@ type Entry struct {
 	Added bool `json:"added,omitempty"`
 	// Transferred marks what has come from another region. Its inputs stayed there, so the file's figures may be stale.
 	Transferred bool `json:"transferred,omitempty"`
+	// Stays marks what a waiting file was to take away, and this one keeps with its inputs. If it goes after all, because
+	// this file comes too late, its agent counts none from before its return.
+	Stays bool `json:"stays,omitempty"`
 	// InCase is its number in the last case, if that was not its ID. It serves only to match the next case.
 	InCase int `json:"in_case,omitempty"`
 	// Retired is set while the file does not list it.

@@ -111,11 +111,13 @@ func (m *matching) entryFor(k grid.Kind, row *piece) grid.Entry {
 	if m.neverLeaves(k, row.id) { // whatever a waiting file says of its going or its return is called off
 		was := m.Serving.Register.Entry(k, row.id)
 		e.InputsFrom, e.Transferred, e.Added = was.InputsFrom, was.Transferred, was.Added
+		e.Stays = e.Stays || !m.old.Has(k, row.id)
 		return e
 	}
 	if m.old.Has(k, row.id) {
 		return e
 	}
+	e.Stays = false
 	isLoadOrUnit := k == grid.BusKind || k == grid.GenKind
 	e.Transferred = m.comesFrom(row) != 0
 	isFirstFile := len(m.old.Buses) == 0

@@ -10,7 +10,10 @@ The unit tripped while it was lent. Once it was back it was dispatched at 50 MW,
 
 **Fix.** The region's own `consent` declines a scheduled file that has a piece with its present `inputs_from`, if that piece will have gone by then.
 
-**What is left, by reading.** Only the region's folder shows this, so the others' consents can still carry such a draft. Nor is an undoing caught that is amended only after the loan has begun.
-The whole cure is for the agent to date a return by the rosters, as it dates a new model of the outside.
+**What that left (W37).** Only the region's folder shows this, so the others' consents could still carry such a draft. Nor was an undoing caught that is amended only after the loan has begun.
 
-**Test.** `TestAModelThatCallsOffARetirementIsNotScheduledForAfterIt`.
+**The second fix.** `pool recut` marks what it keeps from going with `stays`. As such a file comes into force, the agent sees whether the file before lacked the piece. If so it records the return in its vault, and goes on as if the file had been cut for that interval.
+We had meant to date a return by the rosters alone, but an amendment that is not scheduled does not say when it was made. So an agent that first hears of an undoing after the piece was to go takes it to have gone. If it had not, the region gives its inputs again, and is told to.
+Like the date of a model of the outside, the record is lost with the vault.
+
+**Tests.** `TestAModelThatCallsOffARetirementIsNotScheduledForAfterIt`, `TestAUnitWhoseGoingIsCalledOffTooLateDoesNotReturnOnItsOldInputs`, `TestAUnitWhoseGoingIsCalledOffInTimeKeepsItsInputs`.
