@@ -28,6 +28,9 @@ var (
 		_ cacheLine
 	}
 	waiting = new(loop)
+	// A loop within another begins while the helpers are still at the outer one's turns. One region can have most of the work,
+	// so such a loop is put up here, and they join it as they come free.
+	shorthanded [MostHands / 2]atomic.Pointer[loop]
 )
 
 type loop struct {
@@ -37,6 +40,7 @@ type loop struct {
 		atomic.Int64
 		_ cacheLine
 	}
+	lacking atomic.Int64 // hands
 	done    atomic.Int64
 	running sync.Mutex // until all are done
 	failure
@@ -63,7 +67,11 @@ func Share(n, hands int, short bool, do func(i int)) {
 			go help(k)
 		}
 	}
+	notice := l.askFor(hands - 1)
 	l.work(0)
+	if notice != nil {
+		notice.Store(nil)
+	}
 	for looks := 0; looks < callerLooks && l.done.Load() < int64(n); looks++ {
 	}
 	l.running.Lock()
@@ -75,12 +83,35 @@ func Share(n, hands int, short bool, do func(i int)) {
 	l.raise()
 }
 
+// askFor puts a loop among the shorthanded, and returns its place. That is nil if it lacks no hand, or there is no room.
+func (l *loop) askFor(hands int) *atomic.Pointer[loop] {
+	l.lacking.Store(int64(hands))
+	for k := 0; k < len(shorthanded) && hands > 0; k++ {
+		if shorthanded[k].CompareAndSwap(nil, l) {
+			return &shorthanded[k]
+		}
+	}
+	return nil
+}
+
+// volunteer takes a helper that has finished with one loop to another that lacks hands, if there is any.
+func volunteer(post *atomic.Pointer[loop], last *loop) {
+	for k := range shorthanded {
+		l := shorthanded[k].Load()
+		if l != nil && l != last && l.lacking.Add(-1) >= 0 {
+			post.CompareAndSwap(waiting, l)
+			return
+		}
+	}
+}
+
 func help(k int) {
 	post := &posts[k]
 	for looks := 0; looks < helperLooks || !post.CompareAndSwap(waiting, nil); looks++ {
 		if l := post.Load(); l != waiting {
 			l.work(k + 1)
 			post.CompareAndSwap(l, waiting)
+			volunteer(&post.Pointer, l)
 			looks = 0
 		}
 	}

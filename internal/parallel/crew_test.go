@@ -1,6 +1,7 @@
 package parallel
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -30,5 +31,30 @@ func TestAPanicInASharedLoopReachesItsCaller(t *testing.T) {
 		if i == 999 {
 			panic("the last turn")
 		}
+	})
+}
+
+// One region can have most of a pass's work, in a loop of its own that begins while every helper is busy.
+func TestHelpersJoinAnInnerLoopAsTheyComeFree(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	for posts[0].Load() != nil { // another test's helper
+		runtime.Gosched()
+	}
+	busy, begun, joined := make(chan bool), make(chan bool), make(chan bool)
+	Share(2, 2, false, func(outer int) {
+		if outer == 1 {
+			close(busy)
+			<-begun
+			return
+		}
+		<-busy
+		Share(2, 2, false, func(inner int) {
+			if inner == 0 {
+				close(begun)
+				<-joined // for ever, unless another hand takes the second turn
+			} else {
+				close(joined)
+			}
+		})
 	})
 }

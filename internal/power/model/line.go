@@ -89,14 +89,17 @@ func validTerms(terms []Term, e *Equivalent, piece []int) bool {
 // PullOn adds a line's pull on the prices of the buses that drive its flow. It
 // is the transpose of FlowAt.
 func PullOn(pull sparse.Vector, terms []Term, shadow float64) {
-	origin := contingency.LargestTerm(terms)
-	if len(terms) == 0 {
-		return
+	if len(terms) > 0 {
+		PullFrom(pull, terms, terms[contingency.LargestTerm(terms)].Bus, shadow)
 	}
-	sum := pull.At(terms[origin].Bus)
+}
+
+// PullFrom is PullOn for a caller that knows the bus of the largest term.
+func PullFrom(pull sparse.Vector, terms []Term, origin int, shadow float64) {
+	sum := pull.At(origin)
 	for _, t := range terms {
 		switch {
-		case t.Bus == terms[origin].Bus:
+		case t.Bus == origin:
 		case pull.Fine == nil:
 			pull.Coarse[t.Bus] -= float64(shadow * t.MWPerRad)
 			sum.Coarse += float64(shadow * t.MWPerRad)
@@ -106,7 +109,7 @@ func PullOn(pull sparse.Vector, terms []Term, shadow float64) {
 			sum = sum.Gather(amount)
 		}
 	}
-	pull.Set(terms[origin].Bus, sum.Plus(sparse.Wide{}))
+	pull.Set(origin, sum.Plus(sparse.Wide{}))
 }
 
 // Lines has the terms of every line that a region's stand-ins may limit, ascending

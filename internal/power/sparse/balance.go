@@ -25,6 +25,12 @@ func (b Balance) Clone() Balance { return Balance{b.grains.clone(), b.rest.clone
 
 func (v Vector) clone() Vector { return Vector{slices.Clone(v.Coarse), slices.Clone(v.Fine)} }
 
+// Add adds another balance to b, from some node on.
+func (b Balance) Add(first int, other Balance) {
+	b.grains.From(first).Add(other.grains)
+	b.rest.From(first).Add(other.rest)
+}
+
 // Move takes an edge's weight times a difference of potentials from its From node, and gives it to its To node.
 func (b Balance) Move(e Edge, difference Wide) {
 	amount := difference.Times(e.Weight)
@@ -40,7 +46,11 @@ func (b Balance) Move(e Edge, difference Wide) {
 }
 
 // Drain moves what some edges carry at some potentials.
-func (b Balance) Drain(edges []Edge, potential Vector) {
+func (b Balance) Drain(edges []Edge, runs Runs, potential Vector) {
+	runs.each(edges, func(run []Edge) { b.drain(run, potential) })
+}
+
+func (b Balance) drain(edges []Edge, potential Vector) {
 	for len(edges) > 0 {
 		ordinary := slices.IndexFunc(edges, func(e Edge) bool { return Stiff(e.Weight) })
 		if ordinary < 0 {

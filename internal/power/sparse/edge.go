@@ -1,5 +1,11 @@
 package sparse
 
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
+
 // An Edge carries Weight times the potential at From less that at To. Weight
 // may be negative, and edges may be parallel.
 type Edge struct {
@@ -44,4 +50,30 @@ func Pieces(edges []Edge, n int) (piece, first []int) {
 		}
 	}
 	return piece, first
+}
+
+// Runs cuts a list of edges where each run ends. No two runs share a node, but for what follows the last.
+type Runs []int
+
+// each calls do for all the edges. The runs go side by side, so every node meets its edges in the list's own order.
+func (r Runs) each(edges []Edge, do func([]Edge)) {
+	const edgeNs = 5
+	if len(r) == 0 {
+		do(edges)
+		return
+	}
+	end := r[len(r)-1]
+	dense.InRuns(end, edgeNs, func(from, to int) {
+		first, _ := slices.BinarySearch(r, from+1)
+		last, _ := slices.BinarySearch(r, to+1)
+		do(edges[r.start(first):r.start(last)])
+	})
+	do(edges[end:])
+}
+
+func (r Runs) start(run int) int {
+	if run == 0 {
+		return 0
+	}
+	return r[run-1]
 }

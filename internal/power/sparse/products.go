@@ -54,6 +54,10 @@ func (t *Tour) Products(products dense.Matrix, solves int, pushes []Push, weight
 			clear(x)
 			tour.extend(w, x, func(i int, from, to *dense.Lanes) {
 				row := products.Row(pushes[i].Solve, first, first+count)
+				if Stiff(p.edges[edges[i]].Weight) {
+					p.readStiff(row, w, x, pushes[i])
+					return
+				}
 				for lane := range row {
 					row[lane] += float64(pushes[i].Amount * (from[lane] - to[lane]))
 				}
@@ -62,18 +66,31 @@ func (t *Tour) Products(products dense.Matrix, solves int, pushes []Push, weight
 	})
 }
 
+// readStiff adds to each lane of a row a push's amount times the difference of potentials along its stiff edge. That lies beyond
+// the potentials' last digits. But the equations are symmetric, so it follows from what the push itself leaves at each removal.
+// x has the potentials on the edge's path, by slot.
+func (p *Paths) readStiff(row []float64, w *walk, x []dense.Lanes, push Push) {
+	shared, left := p.mergeEnds(w, push, nil, nil)
+	for _, a := range shared {
+		dense.AddScaled(row, a.amount*p.factor.removals[a.removal].inverse, w.arrived[w.place[a.removal]-1][:len(row)])
+	}
+	for _, a := range left {
+		dense.AddScaled(row, a.amount, x[p.slot[p.factor.removals[a.removal].node]][:len(row)])
+	}
+}
+
 // beginLanes begins the solves from one on.
 func (p *Paths) beginLanes(pushes []Push, first int) *walk {
 	var own []Push
-	var edges []int
 	for _, push := range pushes {
 		push.Solve -= first
 		if push.Solve >= 0 && push.Solve < len(dense.Lanes{}) {
-			own, edges = append(own, push), append(edges, push.Edge)
+			own = append(own, push)
 		}
 	}
-	w := p.begin(edges)
-	p.reduceLanes(w, own, nil)
+	along, plain, stiff := p.sortPushes(own)
+	w := p.begin(along)
+	p.reduceLanes(w, plain, stiff)
 	return w
 }
 

@@ -69,17 +69,21 @@ func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to 
 
 // SweepPushes is Sweep with any number of pushes in each lane. One along a stiff edge may be vast, since little of it goes round.
 func (t *Tour) SweepPushes(pushes []Push, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
-	var along []int
-	var plain, stiff []Push
+	along, plain, stiff := t.paths.sortPushes(pushes)
+	t.sweep(along, plain, stiff, held, show)
+}
+
+// sortPushes returns the edges of some pushes, and then those pushes that are along plain edges, and along stiff ones.
+func (p *Paths) sortPushes(pushes []Push) (along []int, plain, stiff []Push) {
 	for _, push := range pushes {
 		along = append(along, push.Edge)
-		if Stiff(t.paths.edges[push.Edge].Weight) {
+		if Stiff(p.edges[push.Edge].Weight) {
 			stiff = append(stiff, push)
 		} else {
 			plain = append(plain, push)
 		}
 	}
-	t.sweep(along, plain, stiff, held, show)
+	return along, plain, stiff
 }
 
 func (t *Tour) sweep(along []int, pushes, stiff []Push, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
@@ -110,31 +114,40 @@ func (t *Tour) reach(w *walk, x []dense.Lanes, v visit) {
 	}
 }
 
-// A passed amount has arrived at a removal, in one lane, and has been shared among its neighbours.
+// A passed amount has arrived at a removal, in one lane.
 type passed struct {
-	place, lane int
-	amount      float64
+	removal int32
+	lane    int
+	amount  float64
 }
 
-// mergeEnds takes a push whose two ends all but cancel, as ReduceHeavy does. What is left then arrives as any other injection would.
-func (p *Paths) mergeEnds(w *walk, push Push, all []passed) []passed {
+// arrive adds some amounts to what has arrived at the removals of a walk.
+func (w *walk) arrive(amounts []passed) {
+	for _, a := range amounts {
+		w.arrived[w.place[a.removal]-1][a.lane] += a.amount
+	}
+}
+
+// mergeEnds takes a push whose two ends all but cancel, as ReduceHeavy does. It appends the amounts that heavy removals have
+// shared out, and those that are left, which arrive as any other injection would.
+func (p *Paths) mergeEnds(w *walk, push Push, shared, left []passed) (_, _ []passed) {
 	f, x := p.held(), w.zeros(p.Nodes())
 	p.send(x, push.Edge, Wide{Coarse: push.Amount})
 	for k := p.lowest[push.Edge]; k >= 0; k = p.parent[k] {
-		node, place := int(f.removals[k].node), int(w.place[k]-1)
+		node := int(f.removals[k].node)
 		switch amount := x.Coarse[node]; {
 		case amount == 0:
 			continue
 		case f.links().isHeavy[k]:
 			x.passOn(f, int(k), f.links().nearest[k])
-			all = append(all, passed{place, push.Solve, amount})
+			shared = append(shared, passed{k, push.Solve, amount})
 		default:
-			w.arrived[place][push.Solve] += amount
+			left = append(left, passed{k, push.Solve, amount})
 		}
 		x.Set(node, Wide{})
 	}
 	x.Set(f.Kept[0], Wide{})
-	return all
+	return shared, left
 }
 
 // reduceLanes works out what arrives at each removal that the walk has reached. Some of the pushes are along stiff edges.
@@ -152,10 +165,11 @@ func (p *Paths) reduceLanes(w *walk, pushes, stiff []Push) {
 		at(p.edges[push.Edge].From)[push.Solve] += push.Amount
 		at(p.edges[push.Edge].To)[push.Solve] -= push.Amount
 	}
-	var merged []passed
+	var shared, left []passed
 	for _, push := range stiff {
-		merged = p.mergeEnds(w, push, merged)
+		shared, left = p.mergeEnds(w, push, shared, left)
 	}
+	w.arrive(left)
 	f, places := p.held(), []int32(nil)
 	for i, k := range w.reached {
 		to, share := f.star(int(k))
@@ -167,7 +181,5 @@ func (p *Paths) reduceLanes(w *walk, pushes, stiff []Push) {
 		}
 		dense.Spread(&w.arrived[i], w.arrived, places, share)
 	}
-	for _, m := range merged {
-		w.arrived[m.place][m.lane] += m.amount
-	}
+	w.arrive(shared)
 }

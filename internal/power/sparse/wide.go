@@ -141,16 +141,19 @@ func (v Vector) move(from, to int, amount Wide) {
 }
 
 // Drain is the function Drain, for vectors.
-func (v Vector) Drain(edges []Edge, potential Vector) {
+func (v Vector) Drain(edges []Edge, potential Vector) { v.DrainRuns(edges, nil, potential) }
+
+// DrainRuns is Drain on several cores, to the same bits.
+func (v Vector) DrainRuns(edges []Edge, runs Runs, potential Vector) {
 	if v.Fine == nil && len(potential.Fine) == 0 {
-		Drain(v.Coarse, edges, potential.Coarse)
+		runs.each(edges, func(run []Edge) { Drain(v.Coarse, run, potential.Coarse) })
 		return
 	}
 	sums := v
 	if v.Fine == nil {
 		sums = NewVector(v.Coarse, true)
 	}
-	sums.gatherDrain(edges, potential)
+	runs.each(edges, func(run []Edge) { sums.gatherDrain(run, potential) })
 	for node := range sums.Coarse {
 		sums.Set(node, exactSum(sums.Coarse[node], sums.Fine[node]))
 	}

@@ -38,7 +38,7 @@ func TestABalanceLosesNothingBesideHugeAmounts(t *testing.T) {
 		for _, e := range []Edge{edges[0], edges[1], edges[3]} {
 			b.Move(e, Wide{Coarse: -potentials.Between(e.From, e.To)})
 		}
-		b.Drain(edges, potentials)
+		b.Drain(edges, nil, potentials)
 		left := b.Left()
 		if lost := left.At(0).Plus(left.At(1)).Plus(left.At(2)).Plus(left.At(3)); left.Coarse[3] == 0 || !(math.Abs(lost.Coarse) < 1e-22) {
 			t.Fatalf("%g is lost of %v", lost.Coarse, left.Coarse)

@@ -17,12 +17,13 @@ type Network struct {
 	Equivalents []*model.Equivalent
 	Start       []int // of each region's buses, and one past the last
 	Edges       []sparse.Edge
-	Ties        []Tie     // those in service
-	ShiftMW     []float64 // the transfers by which phase-shifting ties act
-	Stiffness   []float64 // see StiffnessOf
-	breakers    bool      // some equivalent is stiff
-	Island      []int     // of each bus
-	Roots       []int     // each island's first bus, whose angle is zero
+	regions     sparse.Runs // of the edges; the ties follow
+	Ties        []Tie       // those in service
+	ShiftMW     []float64   // the transfers by which phase-shifting ties act
+	Stiffness   []float64   // see StiffnessOf
+	breakers    bool        // some equivalent is stiff
+	Island      []int       // of each bus
+	Roots       []int       // each island's first bus, whose angle is zero
 
 	Factor *sparse.Factor // made on first need; a check has none, unless there are capacitors
 
@@ -50,7 +51,7 @@ func NewNetwork(in []model.Input) (*Network, error) {
 		for _, l := range e.Links {
 			n.Edges = append(n.Edges, sparse.Edge{From: start + l.From, To: start + l.To, Weight: l.Weight})
 		}
-		n.breakers = n.breakers || e.Stiff()
+		n.regions, n.breakers = append(n.regions, len(n.Edges)), n.breakers || e.Stiff()
 		n.Equivalents, n.Start = append(n.Equivalents, e), append(n.Start, start+len(e.Buses))
 	}
 	n.ShiftMW = make([]float64, n.Start[len(in)])

@@ -152,6 +152,6 @@ func (c *activeSet) admit(rows []int, scaled []scaledFactors) {
 // round them afresh, and a steep supply line turns that 14th digit into watts.
 // Wide prices need no nudging, and must follow the multipliers to the last digit.
 func nudge(m *market.Problem, p *market.Point, change []float64) {
-	p.WidePrices().Add(priceChanges(m, change))
+	p.WidePrices().Add(priceChanges(m, change, m.Net(change)))
 	m.PinRoots(p)
 }

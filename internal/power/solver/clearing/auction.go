@@ -88,15 +88,28 @@ func (a *auction) mayWork(limit int64) bool {
 	return a.problem.Work < limit && !a.problem.Meter.Abandoned()
 }
 
-// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
+// A quote has the buses' prices, the rows' multipliers, and the Net of those.
+type quote struct{ prices, multipliers, net []float64 }
+
+func quoteAt(m *market.Problem, p *market.Point) quote {
+	return quote{p.Prices, p.Multipliers, m.Net(p.Multipliers)}
+}
+
+// quoteOf works out the one that follows from some multipliers.
+func quoteOf(m *market.Problem, multipliers []float64) quote {
+	net := m.Net(multipliers)
+	return quote{priceChanges(m, multipliers, net).Coarse, multipliers, net}
+}
+
+// eachPrice calls do with each offer's price. The calls run side by side.
 // skip is nil if the prices must be rounded as a witness's are.
-func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
-	a.priceSome(len(a.offers), func(k int) *offer { return &a.offers[k] }, prices, multipliers, skip, do)
+func (a *auction) eachPrice(q quote, skip func(*offer) bool, do func(k int, price float64)) {
+	a.priceSome(len(a.offers), func(k int) *offer { return &a.offers[k] }, q, skip, do)
 }
 
 // priceSome is eachPrice for a list of so many offers.
-func (a *pricer) priceSome(count int, at func(k int) *offer, prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
-	net := a.problem.Net(multipliers)
+func (a *pricer) priceSome(count int, at func(k int) *offer, q quote, skip func(*offer) bool, do func(k int, price float64)) {
+	prices, multipliers, net := q.prices, q.multipliers, q.net
 	inMesh := make([][]float64, len(a.problem.In))
 	if skip != nil {
 		inMesh = a.meshPrices(prices, net)
@@ -138,7 +151,7 @@ func (a *auction) measureLifts() {
 	defer a.unsettle()
 	a.problem.Reprice(a.point)
 	if !a.exact {
-		a.eachPrice(a.point.Prices, a.point.Multipliers, nil, func(k int, price float64) {
+		a.eachPrice(quoteAt(a.problem, a.point), nil, func(k int, price float64) {
 			if o := &a.offers[k]; k < a.bids() {
 				o.lift = price - o.price
 			}

@@ -42,6 +42,7 @@ type barrier struct {
 	baseMW []float64   // by the market's row, with nothing taken
 
 	lossPerMW []float64     // by lossy island: what each MW of its losses adds to their row
+	perEnergy []float64     // by bus: how its price follows that of its island's losses
 	askedOf   map[int][]int // by the row of a requirement: the parts whose offers count toward it
 }
 
@@ -146,11 +147,10 @@ func newBarrier(a *auction) *barrier {
 			b.pairs = append(b.pairs, &b.bids[k].low, &b.bids[k].high)
 		}
 	}
-	b.eachPrice(a.point.Prices, a.point.Multipliers, nil, func(k int, price float64) {
-		if k >= a.bids() {
-			b.bids[k].takenMW = price
-		}
-	})
+	if len(b.offers) > a.bids() {
+		isBid := func(o *offer) bool { return o.index < a.bids() }
+		b.eachPrice(quoteAt(m, a.point), isBid, func(k int, price float64) { b.bids[k].takenMW = price })
+	}
 	b.addBlocks(a.plants, a.point.Multipliers)
 	b.lasting = len(b.pairs)
 	b.findAwards()
@@ -267,9 +267,10 @@ func (b *barrier) measure() {
 			byRow[r.row] = x.rooms[k].price
 		}
 	}
-	b.mendEnergy(byRow)
+	q := quoteOf(b.problem, byRow)
+	b.mendEnergy(q)
 	bounded := b.auction.bids()
-	b.eachPrice(priceChanges(b.problem, byRow).Coarse, byRow, (*offer).isLink, func(k int, price float64) {
+	b.eachPrice(q, (*offer).isLink, func(k int, price float64) {
 		own, o := &b.bids[k], &b.offers[k]
 		stiffness := own.rise + 1/steepest
 		own.misfit = o.price + own.rise*own.takenMW - price

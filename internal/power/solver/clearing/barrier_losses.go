@@ -19,9 +19,12 @@ func (b *barrier) startLosses(takenMW []float64) {
 		}
 		return 0
 	})
+	energy := make([]float64, len(b.problem.Rows))
 	for n, x := range b.problem.Lossy {
 		b.bids[b.firstLoss()+n].takenMW, b.lossPerMW = takenMW[b.firstLoss()+n], append(b.lossPerMW, addedMW[x.Row])
+		energy[x.Row] = 1
 	}
+	b.perEnergy = quoteOf(b.problem, energy).prices
 }
 
 // takenFlowsMW returns the rows' flows at what is taken of the offers.
@@ -48,19 +51,22 @@ func (b *barrier) mendLosses(flowsMW []float64) {
 	dense.AddScaled(flowsMW, 1, m.AddedMW(supplyMW, localMW))
 }
 
-// mendEnergy gives energy the price at which just those losses are taken, among some multipliers by row.
-func (b *barrier) mendEnergy(byRow []float64) {
+// mendEnergy changes a quote, so that energy has the price at which just those losses are taken.
+func (b *barrier) mendEnergy(q quote) {
 	m := b.problem
 	if len(m.Lossy) == 0 {
 		return
 	}
-	prices, net := priceChanges(m, byRow).Coarse, m.Net(byRow)
+	byIsland := make([]float64, len(m.Roots))
 	for n, x := range m.Lossy {
 		if k, ceiling := b.firstLoss()+n, m.Rows[x.Row].Ceiling; b.lossPerMW[n] < 0 {
-			lift := b.offers[k].link.Earns(prices, net, byRow) - b.bids[k].rise*b.bids[k].takenMW
-			b.capped[x.Row] = clip(byRow[x.Row]+lift/b.lossPerMW[n], -ceiling, ceiling)
-			byRow[x.Row] = b.capped[x.Row]
+			lift := b.offers[k].link.Earns(q.prices, q.net, q.multipliers) - b.bids[k].rise*b.bids[k].takenMW
+			b.capped[x.Row] = clip(q.multipliers[x.Row]+lift/b.lossPerMW[n], -ceiling, ceiling)
+			byIsland[x.Island], q.multipliers[x.Row] = b.capped[x.Row]-q.multipliers[x.Row], b.capped[x.Row]
 		}
+	}
+	for bus, island := range m.Island {
+		q.prices[bus] += byIsland[island] * b.perEnergy[bus]
 	}
 }
 

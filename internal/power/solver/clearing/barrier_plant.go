@@ -9,10 +9,10 @@ import (
 // A block is a plant as a barrier has it. Its rooms concern only its own members, so it removes them from each iteration's
 // equations itself. The fronts then see one offer at its bus, which also adds to some requirements for reserve.
 type block struct {
-	*plant       // the auction's, for its weights and its rooms' sizes
-	rooms        []roomPair
-	shiftFactors []float64 // of its output
-	lower        []float64 // the Cholesky factor of how its members' prices rise with their MW, row by row
+	*plant // the auction's, for its weights and its rooms' sizes
+	rooms  []roomPair
+	output *offer    // one that injects, or nil
+	lower  []float64 // the Cholesky factor of how its members' prices rise with their MW, row by row
 }
 
 // A roomPair is what is left of a room, and its price.
@@ -37,7 +37,7 @@ func (b *barrier) addBlocks(plants []*plant, multipliers []float64) {
 		for _, v := range p.members {
 			b.bids[v.offer.index].inBlock, sizeMW = true, max(sizeMW, v.highMW-v.lowMW)
 			if len(v.offer.shiftFactors) > 0 {
-				x.shiftFactors = v.offer.shiftFactors
+				x.output = v.offer
 			}
 		}
 		for k, r := range p.rooms {

@@ -150,7 +150,7 @@ func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 	for bus := range prices {
 		prices[bus] = x[2*bus]
 	}
-	b.eachPrice(prices, byRow, (*offer).isLink, func(k int, price float64) {
+	b.eachPrice(quote{prices, byRow, m.Net(byRow)}, (*offer).isLink, func(k int, price float64) {
 		switch own := &b.bids[k]; {
 		case own.inBlock:
 			own.push = price

@@ -1,8 +1,6 @@
 package clearing
 
 import (
-	"slices"
-
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -22,18 +20,13 @@ type placing model.Placing
 func placingsOf(m *market.Problem) []*placing {
 	placings := make([]*placing, len(m.In))
 	for i := range m.In {
-		if bids := m.In[i].Bids(); bids != nil && bids.Placing != nil && !m.Wide && !monitorsBreaker(bids.Placing) {
+		if bids := m.In[i].Bids(); bids != nil && bids.Placing != nil && !m.Wide {
 			if p := bids.Placing; len(p.Buses)*len(m.In[i].Report.BaseMW) > meshNodeWork*p.Mesh.Nodes {
 				placings[i] = (*placing)(p)
 			}
 		}
 	}
 	return placings
-}
-
-// monitorsBreaker reports whether a plain solve in the mesh would make noise of some monitored line's flow.
-func monitorsBreaker(p *model.Placing) bool {
-	return slices.ContainsFunc(p.Lines, func(line int) bool { return sparse.Stiff(p.Mesh.Edges[line].Weight) })
 }
 
 // placed is how many of the region's bids have a bus. p may be nil.
@@ -44,24 +37,35 @@ func (p *placing) placed() int {
 	return len(p.Buses)
 }
 
+// zeros returns a vector by bus. Its fine parts are for the closed breakers.
+func (p *placing) zeros() sparse.Vector {
+	return sparse.NewVector(make([]float64, p.Mesh.Nowhere()+1), true)
+}
+
 // prices returns, by bus, the product of its shift factors with x: see model.Offered.
 func (p *placing) prices(x []float64) []float64 {
-	byBus, boundary := make([]float64, p.Mesh.Nowhere()+1), len(x)-len(p.Lines)
+	byBus, boundary := p.zeros(), len(x)-len(p.Lines)
 	for i, line := range p.Lines {
-		e := p.Mesh.Edges[line]
-		sparse.Plain(byBus).Move(e.To, e.From, e.Weight, x[boundary+i])
+		if e := p.Mesh.Edges[line]; x[boundary+i] != 0 {
+			byBus.Move(e.To, e.From, e.Weight, x[boundary+i])
+		}
 	}
-	p.Mesh.Factor().Solve(byBus, x[:boundary])
-	return byBus
+	byBus.SolveHeavy(p.Mesh.Factor(), sparse.Plain(x[:boundary]))
+	return byBus.Coarse
 }
 
 // supply writes the sum of the placed offers' shift factors, each times some amount.
 func (p *placing) supply(sumMW []float64, takenMW func(k int) float64) {
-	byBus := sparse.Plain(make([]float64, p.Mesh.Nowhere()+1))
+	byBus := p.zeros()
 	for k, bus := range p.Buses {
 		byBus.Coarse[bus] += takenMW(k)
 	}
-	boundary := copy(sumMW, byBus.Solve(p.Mesh.Factor(), sparse.Vector{}).Coarse)
+	p.carry(sumMW, byBus)
+}
+
+// carry is supply for amounts by bus, which it uses up.
+func (p *placing) carry(sumMW []float64, byBus sparse.Vector) {
+	boundary := copy(sumMW, byBus.SolveHeavy(p.Mesh.Factor(), sparse.Vector{}))
 	for i, line := range p.Lines {
 		e := p.Mesh.Edges[line]
 		sumMW[boundary+i] = e.Weight * byBus.Between(e.From, e.To)

@@ -181,9 +181,9 @@ func meterSolves(m *market.Problem, count int) {
 	m.Meter.Add(int64(count)*int64(m.Factor.Size()+len(m.Island)), eachNs)
 }
 
-// priceChanges returns how a change of the multipliers moves each bus's price.
-func priceChanges(m *market.Problem, change []float64) sparse.Vector {
-	x, atRoots := m.AddPull(sparse.NewVector(make([]float64, len(m.Island)), m.Stiff), change), make([]float64, len(m.Roots))
+// priceChanges returns how a change of the multipliers moves each bus's price, given its Net too.
+func priceChanges(m *market.Problem, change, net []float64) sparse.Vector {
+	x, atRoots := m.AddPull(sparse.NewVector(make([]float64, len(m.Island)), m.Stiff), change, net), make([]float64, len(m.Roots))
 	dense.AddScaled(atRoots, -1, change[:len(m.Roots)])
 	return m.Correction(x, sparse.Plain(atRoots))
 }

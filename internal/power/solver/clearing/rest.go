@@ -82,11 +82,10 @@ func (a *auction) wakeAll() {
 
 // aimColumns sets the columns' moves for a change of some rows' multipliers, and returns the buses'. skip is as for eachPrice.
 func (a *auction) aimColumns(rows []activeRow, changes []float64, skip func(*offer) bool) []float64 {
-	byRow := a.spread(rows, changes)
-	prices := priceChanges(a.problem, byRow).Coarse
+	q := quoteOf(a.problem, a.spread(rows, changes))
 	first := func(k int) *offer { return a.allColumns[k].of }
-	a.priceSome(len(a.allColumns), first, prices, byRow, skip, func(k int, price float64) { a.allColumns[k].move = price })
-	return prices
+	a.priceSome(len(a.allColumns), first, q, skip, func(k int, price float64) { a.allColumns[k].move = price })
+	return q.prices
 }
 
 // travel moves the columns' prices by so many times their moves.

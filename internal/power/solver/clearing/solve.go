@@ -110,9 +110,9 @@ func (a *auction) run() *market.Point {
 		done := a.iterate(limit, check.ExactMW/20)
 		if p := a.point; !m.Fine {
 			m.Fine, p.FinePrices, p.FineAngles = true, make([]float64, len(p.Prices)), make([]float64, len(p.Prices))
-			if m.BidsMayClose(p) {
-				continue
-			}
+		}
+		if !a.exact && m.BidsMayClose(a.point) {
+			continue
 		}
 		if done && m.BidsMayClose(a.point) {
 			a.polish(limit)
