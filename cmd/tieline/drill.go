@@ -57,6 +57,9 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 	// --rest gains the cost of an idle pool. It is off because it lengthens the drill by that much. Give it after a
 	// change to heartbeats or polling. See journal/decisions/resting.md, which has the figures.
 	f.DurationVar(&options.Rest, "rest", 0, "after the last interval, leave the pool idle for this long, and report what that costs")
+	// --standbys shows what half votes cost, and what a lost centre then does. It is off because a standby is each
+	// operator's choice. Give it after a change to voting or to the vault. See journal/decisions/standbys.md.
+	f.BoolVar(&options.Standbys, "standbys", false, "give every region a standby; faults of agents then strike the first copies")
 	// --keep lets the disks be audited afterwards, a gain that was not measured. It is off because it leaves secret
 	// keys in the result. Give it to look into a failure. It has no journal entry of its own; see journal/decisions/drill.md.
 	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")

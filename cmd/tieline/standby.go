@@ -11,7 +11,8 @@ import (
 )
 
 func standbyCommand() *cobra.Command {
-	return &cobra.Command{
+	var firstCopy bool
+	cmd := &cobra.Command{
 		Use:   "standby DIR COPY",
 		Short: "Make a second copy of an agent, for a backup control centre",
 		Long: `Copy an agent's keys, tokens and settings to a new folder, and write the enrolment that
@@ -26,6 +27,15 @@ To give a standby up, enrol again with 'tieline pool rotate DIR --no-standby'.`,
 			if err != nil {
 				return err
 			}
+			if firstCopy {
+				if err := party.RemakeFirstCopy(p, args[1]); err != nil {
+					return err
+				}
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is the first copy of %s. See that the old one's machine is off, and "+
+					"start it with 'tieline agent %[1]s'.\nIt may not know of a consent that the old one gave: ask the clerk before you give another.\n",
+					args[1], party.Config.Party)
+				return err
+			}
 			if _, err := party.MakeStandby(p, args[1]); err != nil {
 				return err
 			}
@@ -38,4 +48,6 @@ To give a standby up, enrol again with 'tieline pool rotate DIR --no-standby'.`,
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&firstCopy, "first-copy", false, "DIR is a standby, and COPY replaces a first copy that is lost for good")
+	return cmd
 }

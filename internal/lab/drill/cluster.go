@@ -99,18 +99,22 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 		ids = append(ids, r.ID)
 	}
 	replicas, groups := c.scenario.Replicas, launch.Groups(ids, c.scenario.AgentsPerProcess, c.loners()...)
-	ports, err := launch.FreePorts(3*replicas + len(groups))
+	ports, err := launch.FreePorts(3*replicas + 2*len(groups))
 	if err != nil {
 		return config, err
 	}
 	c.ports = append(c.ports, ports)
 	at := ports.Addresses
 	config = proxy.Config{Fronts: at[:replicas], Backends: at[replicas : 2*replicas], Network: c.scenario.Network, Seed: c.scenario.Seed, Agents: len(regions)}
-	apis, agentAPI := at[2*replicas:], map[int]string{}
+	apis, groupOf := at[2*replicas:], map[int]int{}
 	for i, group := range groups {
 		for _, region := range group {
-			agentAPI[region] = apis[replicas+i]
+			groupOf[region] = i
 		}
+	}
+	var standbyAPI func(int) string
+	if c.options.Standbys {
+		standbyAPI = func(region int) string { return apis[replicas+len(groups)+groupOf[region]] }
 	}
 	if c.dir, err = os.MkdirTemp(c.options.Out, "cluster-"); err != nil {
 		return config, err
@@ -123,7 +127,7 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 		TiesOpen: c.scenario.Undispatched, // as WORKLOADS.md has such a region
 		Name:     name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS, AgentMbitS: agentMbitS,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },
-		AgentAPI:  func(region int) string { return agentAPI[region] },
+		AgentAPI:  func(region int) string { return apis[replicas+groupOf[region]] }, StandbyAPI: standbyAPI,
 	})
 	if err != nil {
 		return config, err
@@ -146,7 +150,7 @@ func (c *cluster) plan(founded *pool.Pool) error {
 			if err != nil {
 				return err
 			}
-			p.parties, c.hosts[party.Config.Party], m.keys[party.Config.Party] = append(p.parties, party), p, party.Keys
+			p.parties, c.hosts[party.Copy()], m.keys[party.Config.Party] = append(p.parties, party), p, party.Keys
 		}
 		spec.Binary, spec.Log = c.options.Binary, filepath.Join(c.options.Out, logsDir, spec.Name+".log")
 		spec.PipeLog = c.mayFillDisk(p.party())

@@ -35,7 +35,7 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 	perAgent := 2*c.scenario.Replicas + 1
 	agents := c.processes[c.scenario.Replicas:]
 	// Feeding inputs takes a file for each agent, and watching a process three.
-	room := (budget - len(c.roster().Agents) - 3*len(agents)) / perAgent
+	room := (budget - c.copies() - 3*len(agents)) / perAgent
 
 	// Attackers need the tap, so the agents that they deal with come first.
 	waiting := slices.SortedStableFunc(slices.Values(agents), func(p, q *process) int { return cmp.Compare(c.attacked(q), c.attacked(p)) })
@@ -50,7 +50,9 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 	}
 	c.tapped = len(c.roster().Agents)
 	for _, p := range waiting {
-		c.tapped -= len(p.parties)
+		if !p.party().IsStandby() {
+			c.tapped -= len(p.parties)
+		}
 	}
 	for len(waiting) > 0 {
 		n := max(1, fitting(waiting, min(budget/perAgent, agentsPerProxy)))

@@ -73,7 +73,7 @@ func (c *cluster) awaitStart(ctx context.Context) error {
 		}
 	}
 	replicas := c.scenario.Replicas
-	links := int64(replicas*len(c.roster().Agents) + replicas*(replicas-1)/2)
+	links := int64(replicas*c.copies() + replicas*(replicas-1)/2)
 	for c.traffic().Links < links || replicas > 1 && c.stage.leader() == 0 {
 		if !sleep.For(ctx, retryPause) {
 			return fmt.Errorf("the pool did not become ready: %d of %d links are up, or nobody leads", c.traffic().Links, links)
@@ -107,7 +107,7 @@ func (c *cluster) awaitRestart(ctx context.Context, processes []*process) {
 	defer cancel()
 	for _, p := range processes {
 		path := "/readyz"
-		if !c.majorityUp() || slices.ContainsFunc(p.parties, func(f *folder.Party) bool { return c.stage.hampers(f.Config.Party) }) {
+		if !c.majorityUp() || slices.ContainsFunc(p.parties, func(f *folder.Party) bool { return c.stage.hampers(f.Copy()) }) {
 			path = "/livez"
 		}
 		for c.reachable(p.party()) {
@@ -153,7 +153,9 @@ func (c *cluster) feed(ctx context.Context, running *sync.WaitGroup, interval in
 			put := func(ctx context.Context) error {
 				start := time.Now()
 				err := agent.PutInputs(ctx, uint64(interval), given[region])
-				if err == nil {
+				if errors.Is(err, inputs.ErrHeld) {
+					return nil
+				} else if err == nil {
 					c.record.write("inputs", fields{"start_us": start.UnixMicro(), "party": party.Config.Party, "interval": interval, "inputs": given[region]})
 				} else if errors.Is(err, inputs.ErrInvalid) || errors.Is(err, inputs.ErrOpened) {
 					err = fmt.Errorf("agent-%d's inputs for interval %d: %w: %w", region, interval, errHopeless, err)
@@ -184,6 +186,9 @@ func (c *cluster) announce(ctx context.Context, running *sync.WaitGroup, interva
 func (c *cluster) readmit(ctx context.Context, parties []pool.Party) ([]*process, error) {
 	var processes []*process
 	for _, party := range parties {
+		if c.roster().HasStandby(party.ID) && !party.IsReplica() {
+			return nil, fmt.Errorf("cannot readmit %s: a drill gives no new keys to a standby", party)
+		}
 		if p := c.hosts[party]; !slices.Contains(processes, p) {
 			p.kill("", 0)
 			processes = append(processes, p)

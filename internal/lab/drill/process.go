@@ -37,7 +37,7 @@ type process struct {
 	peakBytes     int64 // since the last takePeak
 }
 
-func (p *process) party() pool.Party { return p.parties[0].Config.Party }
+func (p *process) party() pool.Party { return p.parties[0].Copy() }
 
 func (p *process) note(what string) {
 	p.record.write("process", fields{"name": p.spec.Name, "what": what})

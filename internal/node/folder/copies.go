@@ -2,6 +2,7 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -31,12 +32,20 @@ func (p *Party) MakeStandby(joined *pool.Pool, dir string) (*Enrolment, error) {
 	if secret == nil {
 		return nil, errors.New("the pool lists none of the folder's keys")
 	}
-	if err := p.copyTo(dir); err != nil {
+	if err := p.makeCopy(joined, dir); err != nil {
 		return nil, err
 	}
 	m := *joined.Newest().Member(p.Config.Party)
 	m.Standby = new(pool.StandbyKeys)
 	return p.enrol(joined.Founding.Name, m, secret)
+}
+
+// RemakeFirstCopy has a standby make a folder in place of a first copy that is lost. The pool need not be amended.
+func (p *Party) RemakeFirstCopy(joined *pool.Pool, dir string) error {
+	if !p.Config.Standby {
+		return fmt.Errorf("%s is the first copy: only a standby can make that again", p.Dir)
+	}
+	return p.makeCopy(joined, dir)
 }
 
 // AskToSpeak leaves that request in the folder.

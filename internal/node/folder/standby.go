@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // coldFile marked a standby of formats 3 and 4, which had the first copy's whole vote and so must not run beside it.
@@ -36,41 +37,48 @@ func (p *Party) CheckNotCold() error {
 // CheckFirstCopy keeps a standby from signing for its operator. Only one folder can remember what that has signed.
 func (p *Party) CheckFirstCopy() error {
 	if p.Config.Standby {
-		return fmt.Errorf("%s is a standby: do this in the folder of the first copy", p.Dir)
+		return fmt.Errorf("%s is a standby: do this in the folder of the first copy. If that is lost for good, "+
+			"make it again with 'tieline standby %[1]s NEW --first-copy'", p.Dir)
 	}
 	return p.CheckNotCold()
 }
 
-// copyTo copies an agent's folder, but for its data and inputs, which a standby reads from the replicas.
-func (p *Party) copyTo(dir string) error {
-	joined, err := p.LoadPool()
+// makeCopy makes a folder for the region's other copy.
+func (p *Party) makeCopy(joined *pool.Pool, dir string) error {
+	config := p.Config
+	config.Pool, config.Standby = PoolFile, !config.Standby
+	other, err := p.copyTo(dir, config)
 	if err != nil {
 		return err
 	}
+	if err := SavePool(other.PoolPath(), joined); err != nil {
+		return err
+	}
+	return other.SaveConfig()
+}
+
+// copyTo copies an agent's folder, but for its data and inputs, which the new copy reads from the replicas.
+// The caller saves the config last, so that a copy which is cut short cannot be started.
+func (p *Party) copyTo(dir string, config Config) (*Party, error) {
 	files, err := p.lastingFiles()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := makeNew(dir, privateDir); err != nil {
-		return err
+		return nil, err
 	}
-	// The config comes last, so that a copy which is cut short cannot be started.
-	standby := &Party{Dir: dir, Config: p.Config}
-	standby.Config.Pool, standby.Config.Standby = PoolFile, true
+	other := &Party{Dir: dir, Config: config}
 	for _, name := range files {
-		if err := copyFile(p.Path(name), standby.Path(name)); err != nil {
-			return err
+		if err := copyFile(p.Path(name), other.Path(name)); err != nil {
+			return nil, err
 		}
 	}
 	if grants, err := p.Grants(); err == nil { // the lists may be where only the agent can read them
-		if _, err := standby.RememberTokens(rights.Record{}.Edited(grants)); err != nil {
-			return err
+		if _, err := other.RememberTokens(rights.Record{}.Edited(grants)); err != nil {
+			return nil, err
 		}
 	}
-	if err := SavePool(standby.PoolPath(), joined); err != nil {
-		return err
-	}
-	return standby.SaveConfig()
+	return other, nil
 }
 
 // lastingFiles lists what a standby takes as it is.

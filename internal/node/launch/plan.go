@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -51,7 +52,7 @@ func replicaThreads(r *pool.Roster) int {
 }
 
 // Plan lists the processes of a whole-pool folder: the replicas, then the
-// agents, as Groups divides them. Logs go to dir/logs.
+// agents and then any standbys, as Groups divides them. Logs go to dir/logs.
 func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec {
 	var specs []Spec
 	add := func(name, command string, members ...*pool.Member) {
@@ -70,21 +71,15 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 	// Each process would take itself for alone on the machine, and its idle
 	// threads would spin on cores that the others need.
 	threads := max(2, 5*cores*agentsPerProcess/len(r.Agents))
-	var regions []int
-	for _, m := range r.Agents {
-		regions = append(regions, m.Party.ID)
-	}
-	groups := Groups(regions, agentsPerProcess, alone...)
-	for _, regions := range groups {
-		var group []*pool.Member
+	groups := slices.Concat(memberGroups(r.Agents, agentsPerProcess, alone), memberGroups(r.Standbys, agentsPerProcess, alone))
+	for _, group := range groups {
 		buses := 0
-		for _, region := range regions {
-			m := r.Member(pool.Agent(region))
-			group, buses = append(group, m), max(buses, len(m.Territory.Buses))
+		for _, m := range group {
+			buses = max(buses, len(m.Territory.Buses))
 		}
 		name := group[0].Party.String()
 		if len(group) > 1 {
-			name = fmt.Sprintf("agents-%d-%d", group[0].Party.ID, group[len(group)-1].Party.ID)
+			name = fmt.Sprintf("%s-%d", strings.Replace(name, "-", "s-", 1), group[len(group)-1].Party.ID)
 		}
 		add(name, "agent", group...)
 		specs[len(specs)-1].Crowd = float64(len(groups)) / float64(cores)
@@ -93,4 +88,21 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 		}
 	}
 	return specs
+}
+
+// memberGroups is Groups for one copy of each of some regions.
+func memberGroups(members []*pool.Member, perProcess int, alone []int) (groups [][]*pool.Member) {
+	var regions []int
+	byRegion := map[int]*pool.Member{}
+	for _, m := range members {
+		regions, byRegion[m.Party.ID] = append(regions, m.Party.ID), m
+	}
+	for _, regions := range Groups(regions, perProcess, alone...) {
+		var group []*pool.Member
+		for _, region := range regions {
+			group = append(group, byRegion[region])
+		}
+		groups = append(groups, group)
+	}
+	return groups
 }

@@ -28,6 +28,9 @@ func NewKeys(r *pool.Roster, keyrings map[pool.Party]pool.Keyring) *Keys {
 	for party, ring := range keyrings {
 		for _, secret := range ring {
 			k.holders[transport.Key(secret.Link.Public().(ed25519.PublicKey))] = holder{party, secret.Link}
+			if standby := pool.Standby(party.ID); !party.IsReplica() && r.HasStandby(party.ID) {
+				k.holders[transport.KeyOf(secret.LinkOf(standby))] = holder{standby, secret.LinkOf(standby)}
+			}
 		}
 	}
 	return k
