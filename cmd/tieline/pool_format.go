@@ -39,6 +39,9 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment, own pool.Party) error {
 	next, err := p.Preview(a) // which fails for 'pool amend', whose pool has the amendment already
 	switches, addsStandbys := a.Format != 0 && !a.RetiresRules(), err == nil && len(admin.NewStandbys(p.Newest(), next)) > 0
+	if s.offline && addsStandbys {
+		return admin.CheckStandbysOffline(p.Current(), next)
+	}
 	if s.offline || !switches && !addsStandbys {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 
 // openTrace returns nil unless the party has been told to keep a trace.
 func openTrace(party *folder.Party, log *slog.Logger) (*trace.Log, error) {
-	start := trace.Record{Party: party.Config.Party.String(), MbitS: party.Config.UplinkMbitS}
+	start := trace.Record{Party: party.Copy().String(), MbitS: party.Config.UplinkMbitS}
 	if party.Region != nil {
 		start.Buses = len(party.Region.Buses)
 	}

@@ -6,20 +6,23 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // syncsTake is a disk each of whose syncs lasts so long. As in a real node, the loop reads and sends nothing meanwhile.
 func syncsTake(each time.Duration) Harm {
 	return Harm{"slow syncs", func(w *world, n *node) func() {
-		syncs, busyUntil := n.disk.Syncs(), time.Duration(0)
+		syncs, busyUntil, longest := n.disk.Syncs(), time.Duration(0), time.Duration(0)
 		return w.hatch(func(p packet) []packet {
-			if p.From != n.party {
+			if _, besideTheLoop := p.Message.(*message.Busy); p.From != n.party || besideTheLoop {
 				return []packet{p}
 			}
 			if more := n.disk.Syncs() - syncs; more > 0 {
 				syncs, busyUntil = syncs+more, w.now+time.Duration(more)*each
 				w.after(busyUntil-w.now, Pause.begin(w, n))
+				w.sayBusy(n, each, longest, busyUntil)
+				longest = each
 			}
 			if w.now < busyUntil {
 				w.after(busyUntil-w.now, func() { w.transmit(p) })

@@ -4,10 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
+	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -68,6 +71,29 @@ var Handover = Harm{"handover", func(w *world, n *node) func() {
 	w.input(n, n.process, func() { n.agent.TakeOver() })
 	return func() {}
 }}
+
+// sayBusy does what a node does beside its loop, while that is held up until some time by syncs that each take so long.
+func (w *world) sayBusy(n *node, each, longestSync, until time.Duration) {
+	if n.agent == nil {
+		return
+	}
+	word, speaks := n.agent.Busy()
+	p, timing := n.process, limits.TimingOf(n.pool().Current())
+	for step := limits.Retry; speaks && w.now+step < until; step += limits.Retry {
+		if step >= each {
+			longestSync = max(longestSync, each)
+		}
+		if timing.Excuses(step, step%each, longestSync) {
+			w.after(step, func() {
+				for _, r := range w.replicas {
+					if n.process == p {
+						w.intercept(attack.Packet{From: n.party, To: r.party, Message: &word}, w.attackers)
+					}
+				}
+			})
+		}
+	}
+}
 
 // pairDesk has a copy's bids commit to its desk's plan, so that a saved dispatch shows which changes it has.
 func (w *world) pairDesk(n *node, cfg *agent.Config) {

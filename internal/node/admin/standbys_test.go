@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
 
@@ -49,6 +51,36 @@ func TestAProposalSaysWhoGainsOrLosesAStandby(t *testing.T) {
 		p.SetStandbys(have, 1)
 		if changes := rosterChanges(before, p.Pool.Current()); len(changes) == 0 || !strings.Contains(changes[0], " standby, ") {
 			t.Errorf("%v: %q", have, changes)
+		}
+	}
+}
+
+func TestOfflineEveryStandbyIsTakenToBeAway(t *testing.T) {
+	p := pooltest.New(4, 2)
+	for region, fits := range []bool{true, true, false} {
+		next, err := p.Pool.Preview(p.StandbysDraft(true, region+1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckStandbysOffline(p.Pool.Current(), next); (err == nil) != fits {
+			t.Errorf("standby %d: %v", region+1, err)
+		}
+		p.SetStandbys(true, region+1)
+	}
+}
+
+func TestStandbysThatLackTheirNewKeysCannotStopThePool(t *testing.T) {
+	p := pooltest.New(4, 2, pooltest.WithStandby)
+	now := p.Pool.Current()
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Reason: "new keys"}
+	for i, fits := range []bool{true, true, false} {
+		secret, err := pool.NewSecret(rand.Reader)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.Enrol = append(a.Enrol, pool.Enrol(p.Pool.Founding.Name, *now.Agents[i], secret))
+		if err := new(Checks).checkSlips(p.Pool, a, time.Now()); (err == nil) != fits {
+			t.Errorf("%d at once: %v", i+1, err)
 		}
 	}
 }

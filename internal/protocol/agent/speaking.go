@@ -23,7 +23,10 @@ type speaking struct {
 	ordered  bool          // see TakeOver
 	failedIn uint64        // the last interval in which it had a feed, and yet had to plead
 	heardAt  time.Duration // when any replica last sent anything
+	freeAt   time.Time     // when its last long step, sync or interval ended
 	plead    timer.Timer
+
+	sealWaited bool // for the vault, in this step
 }
 
 // A silence is a replica's word that it does not hear a run. The replica repeats it for as long as it is true.
@@ -132,12 +135,34 @@ func (a *Agent) plead() {
 	a.line.broadcast(a.signer.Plead(a.vault.writer.Run(), a.inbox.number))
 }
 
+// noteGap is for each reading of the clock.
+func (s *speaking) noteGap(last, now time.Time) {
+	if now.Sub(last) > 2*limits.Retry {
+		s.freeAt = now
+	}
+}
+
+// Busy is what the node may tell the replicas while the agent is kept from speaking: see limits.Timing.Excuses.
+// It reports false unless the agent is the speaker of a region with a standby.
+func (a *Agent) Busy() (message.Busy, bool) {
+	return message.Busy{Run: a.vault.writer.Run()}, a.isPaired() && !a.follows()
+}
+
+// Succeeds reports whether the last write that this run found in the vault was the other copy's.
+func (a *Agent) Succeeds() bool {
+	return a.isPaired() && a.vault.writer.Predecessor() != a.signer.Party()
+}
+
 // cannotBid reports whether the speaker reaches too few replicas to confirm a write, hears none in an open
 // interval, or has not opened one that is due.
 func (a *Agent) cannotBid() bool {
 	roster := a.pool.Current()
 	wait := limits.TimingOf(roster).Takeover()
-	if a.vault.writer.Stalled(a.clock.Wall, wait) {
+	if a.clock.Wall.Sub(a.speaking.freeAt) < wait { // the answers may be to what has only just left
+		return false
+	}
+	// In an open interval a write may be behind a large report, and only the seal waits for it.
+	if (a.interval == nil || a.speaking.sealWaited) && a.vault.writer.Stalled(a.clock.Wall, wait) {
 		return true
 	}
 	if a.interval != nil {

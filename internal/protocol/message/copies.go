@@ -44,6 +44,10 @@ type Plea struct {
 	Signature     pool.Signature
 }
 
+// Busy is a speaker's word that it runs, though a long step, a sync or a large message keeps it from saying more.
+// Its node sends that from beside the loop.
+type Busy struct{ Run uint64 }
+
 // Covers reports whether the plea still counts while an interval is open. A speaker that hears nothing misses an outcome too.
 func (p *Plea) Covers(interval uint64) bool {
 	return p.Interval == interval || p.Interval == interval-1
@@ -64,6 +68,8 @@ func (w *Watch) Code(c *wire.Coder) {
 	c.Bool(&w.Silent)
 	wire.Optional(c, &w.Plea)
 }
+
+func (b *Busy) Code(c *wire.Coder) { wire.Uint(c, &b.Run) }
 
 func (p *Plea) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &p.Run)

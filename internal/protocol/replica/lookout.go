@@ -27,7 +27,23 @@ type lookout struct {
 type vigil struct {
 	run     uint64
 	heardAt time.Duration
-	plea    *message.Plea // which only the follower checks
+	busyAt  time.Duration
+
+	plea                  *message.Plea // which only the follower checks
+	pleadsSince, pleadsAt time.Duration
+}
+
+// pleaLasts is the longest gap in a speaker's pleading.
+const pleaLasts = 2*limits.Retry + limits.InFlight
+
+// standingPlea is nil unless the speaker has gone on pleading while this replica has run. One that only
+// waited for a slow replica stops as soon as it hears from that.
+func (v *vigil) standingPlea(now time.Duration, it *interval) *message.Plea {
+	stands := v.pleadsAt-v.pleadsSince >= 2*limits.Retry+2*it.timing.Leeway() && now-v.pleadsAt <= pleaLasts
+	if v.plea == nil || !stands || !v.plea.Covers(it.number) {
+		return nil
+	}
+	return v.plea
 }
 
 func (o *lookout) vigil(region int) (*vigil, vault.Note) {
@@ -44,33 +60,44 @@ func (o *lookout) heard(from pool.Party, m message.Message) {
 		return
 	}
 	v, _ := o.vigil(from.ID)
-	if v.run != 0 && o.linkTo(from).agentStatus.Run == v.run {
-		v.heardAt = o.clock.Running
+	now, run := o.clock.Running, o.linkTo(from).agentStatus.Run
+	if busy, is := m.(*message.Busy); is && busy.Run == v.run {
+		run, v.busyAt = busy.Run, now
+	}
+	if run != 0 && run == v.run {
+		v.heardAt = now
 	}
 	if plea, is := m.(*message.Plea); is && plea.Run == v.run {
-		v.plea = plea
+		if v.plea == nil || now-v.pleadsAt > pleaLasts {
+			v.pleadsSince = now
+		}
+		v.plea, v.pleadsAt = plea, now
 	}
 }
 
-func (o *lookout) step() {
+// step is told whether the replica keeps every write waiting, which is no fault of a speaker's.
+func (o *lookout) step(vaultPaused func() bool) {
 	it := o.it
 	if len(it.roster.Standbys) == 0 || !o.tick.Due(o.clock.Running, limits.Tick) {
 		return
 	}
 	wait := it.timing.Takeover() + it.register.HeartbeatSlack()
+	paused := vaultPaused()
 	for _, standby := range it.roster.Standbys {
 		region := standby.Party.ID
 		v, claim := o.vigil(region)
-		watch := message.Watch{Claim: claim, Silent: o.clock.Since(v.heardAt) >= wait}
-		if v.plea != nil && v.plea.Covers(it.number) {
-			watch.Plea = v.plea
+		if paused {
+			v.pleadsSince = o.clock.Running
 		}
-		o.tell(pool.Agent(region), watch)
-		o.tell(standby.Party, watch)
+		watch := message.Watch{Claim: claim, Silent: o.clock.Since(v.heardAt) >= wait}
+		watch.Plea = v.standingPlea(o.clock.Running, it)
+		busy := v.busyAt != 0 && o.clock.Since(v.busyAt) <= 2*limits.Retry
+		o.tell(pool.Agent(region), watch, busy)
+		o.tell(standby.Party, watch, busy)
 	}
 }
 
-func (o *lookout) tell(to pool.Party, watch message.Watch) {
+func (o *lookout) tell(to pool.Party, watch message.Watch, busy bool) {
 	l := o.linkTo(to)
 	run := l.agentStatus.Run
 	if !l.connected {
@@ -79,7 +106,7 @@ func (o *lookout) tell(to pool.Party, watch message.Watch) {
 	if run != 0 && run >= watch.Claim.Run {
 		// A speaker that hears nothing pleads. So one that is kept waiting in an interval is told that it still speaks.
 		waits := l.agentStatus.Interval == o.it.number && l.agentStatus.AgeMs >= limits.Retry.Milliseconds()
-		if waits && l.watch.Due(o.clock.Running, 2*limits.Retry) {
+		if (waits || busy) && l.watch.Due(o.clock.Running, 2*limits.Retry) {
 			o.out.Post(o.it.swap(to), &message.Watch{Claim: watch.Claim})
 		}
 		return

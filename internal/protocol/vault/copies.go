@@ -88,6 +88,9 @@ func (w *Writer) Run() uint64 {
 	return w.note.Run
 }
 
+// Predecessor is the copy whose write a run builds on. The writer must be Writing.
+func (w *Writer) Predecessor() pool.Party { return w.predecessor }
+
 // Compare takes the newest claim that a replica holds, and shows the replica a later one if the writer has that.
 // It returns the newest run that the writer knows of.
 func (w *Writer) Compare(replica int, claim Note) (run uint64) {
@@ -118,7 +121,8 @@ func (w *Writer) noteHeadway(now time.Time, note Stamp) {
 	}
 }
 
-// Stalled reports whether a majority of the replicas have taken nothing that the writer has offered for so long.
+// Stalled reports whether a majority of the replicas have taken nothing that the writer has offered for so long,
+// beyond what they have needed lately.
 func (w *Writer) Stalled(now time.Time, wait time.Duration) bool {
-	return w.phase != Idle && !w.headway.last.IsZero() && w.headway.over(now, wait)
+	return w.phase != Idle && !w.headway.last.IsZero() && w.headway.over(now, wait+2*w.took)
 }
