@@ -62,7 +62,7 @@ func (a *Atlas) add(s *Skeleton, measured []*Patch) {
 // blank returns a copy of a present region's patch, which shares all that never changes, and has screened nothing.
 func (p *Patch) blank(screener *Screener) *Patch {
 	q := &Patch{skeleton: p.skeleton, regionIndex: p.regionIndex, sheet: p.sheet, under: p.under, losesGens: p.losesGens,
-		branches: p.branches, lengths: p.lengths, known: p.known, screener: screener}
+		branches: p.branches, lengths: p.lengths, known: p.known, tables: p.tables, screener: screener}
 	q.begun = sync.OnceValue(q.beginHashes)
 	q.watches = make([]watch, len(p.watches))
 	for i := range q.watches {

@@ -2,6 +2,7 @@ package contingency
 
 import (
 	"runtime"
+	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
@@ -23,26 +24,32 @@ func (s *Skeleton) columnsOf(buses []int) *columns {
 	for i, bus := range buses {
 		x.of[bus] = x.cells[i*s.buses():][:s.buses()]
 	}
+	s.solveEach(buses, func(bus, lane int, angles []dense.Eight) {
+		column := x.of[bus]
+		for at := range column {
+			column[at] = angles[at][lane]
+		}
+	})
+	return x
+}
+
+// solveEach shows every bus's angle for 1 MW put in at each of some buses, in one lane of a list. It does so on several cores.
+func (s *Skeleton) solveEach(buses []int, show func(bus, lane int, angles []dense.Eight)) {
 	dense.InRuns((len(buses)+lanes-1)/lanes, 2*s.factor.Size(), func(first, end int) {
 		kept := s.eights.Get().(*[]dense.Eight)
 		defer s.eights.Put(kept)
 		angles := *kept
-		for batch := first; batch < end; batch++ {
-			some := buses[batch*lanes : min((batch+1)*lanes, len(buses))]
+		for some := range slices.Chunk(buses[first*lanes:min(end*lanes, len(buses))], lanes) {
 			clear(angles)
 			for lane, bus := range some {
 				angles[bus][lane] = 1
 			}
 			s.factor.SolveEight(angles)
 			for lane, bus := range some {
-				column := x.of[bus]
-				for at := range column {
-					column[at] = angles[at][lane]
-				}
+				show(bus, lane, angles)
 			}
 		}
 	})
-	return x
 }
 
 // zeroed returns n zeros, in the memory of a list if that has room.
@@ -97,18 +104,15 @@ func (m *mixer) mix(s *Skeleton, some []branch, rows dense.Matrix, length int) (
 	for ; lines < len(some) && !some[lines].tie; lines++ {
 		terms += len(some[lines].terms)
 	}
-	first, width := s.start[some[0].regionIndex], dense.Padded(length)
-	buses := s.start[some[0].regionIndex+1] - first
+	buses, width := len(s.regions[some[0].regionIndex].Buses), dense.Padded(length)
 	if terms == 0 || sparseRatio*terms < lines*buses {
 		return nil
 	}
+	m.weigh(s, some[:lines])
 	tiles := (lines + dense.TileRows - 1) / dense.TileRows
-	m.weights, m.sums = zeroed(m.weights, buses*linesAtOnce), zeroed(m.sums, tiles*dense.TileRows*dense.StrideFor(length))
+	m.sums = zeroed(m.sums, tiles*dense.TileRows*dense.StrideFor(length))
 	weights, out := dense.Matrix{Cells: m.weights, Stride: linesAtOnce}, dense.Matrix{Cells: m.sums, Stride: dense.StrideFor(length)}
 	for i := range lines {
-		for _, t := range some[i].terms {
-			m.weights[(t.Bus-first)*linesAtOnce+i] += t.MWPerRad
-		}
 		sums = append(sums, out.Row(i, 0, length))
 	}
 	for at := 0; at < width; at += strip {
@@ -117,6 +121,25 @@ func (m *mixer) mix(s *Skeleton, some []branch, rows dense.Matrix, length int) (
 		}
 	}
 	return sums
+}
+
+// weigh takes some lines of one region.
+func (m *mixer) weigh(s *Skeleton, lines []branch) {
+	j := lines[0].regionIndex
+	m.weights = zeroed(m.weights, len(s.regions[j].Buses)*linesAtOnce)
+	for i := range lines {
+		for _, t := range lines[i].terms {
+			m.weights[(t.Bus-s.start[j])*linesAtOnce+i] += t.MWPerRad
+		}
+	}
+}
+
+// mixTile returns the sums of one tile of the lines that it has weighed. It overwrites those at its next call.
+func (m *mixer) mixTile(tile int, rows dense.Matrix, length int) dense.Matrix {
+	m.sums = zeroed(m.sums, dense.TileRows*rows.Stride)
+	weights, out := dense.Matrix{Cells: m.weights, Stride: linesAtOnce}, dense.Matrix{Cells: m.sums, Stride: rows.Stride}
+	dense.AddProducts(out, weights.From(0, tile*dense.TileRows), rows, len(m.weights)/linesAtOnce, dense.Padded(length))
+	return out
 }
 
 // spread calls do for each number below n. The calls may be very unequal, and none may depend on another.

@@ -12,7 +12,7 @@ import (
 )
 
 // tasks see that an opened docket is true of the region, and visit each pair that may be full.
-func (n *namedAudit) tasks(do visit) (tasks []task) {
+func (n *namedAudit) tasks(toleranceFactor float64, do visit) (tasks []task) {
 	n.counted, n.ownLists, n.events = Count{}, [kinds][]*filed{}, map[int][2]*event{}
 	if n.docket == nil {
 		return []task{n.checkCount}
@@ -27,7 +27,7 @@ func (n *namedAudit) tasks(do visit) (tasks []task) {
 	for run := range slices.Chunk(n.shown, namedPerRun) {
 		tasks = append(tasks, func() error { return n.takeShown(run) })
 	}
-	return append(tasks, func() error { return n.eachPair(do) })
+	return append(tasks, func() error { return n.eachPair(toleranceFactor, do) })
 }
 
 // namedPerRun bounds how far a step can overrun its budget. A run's contingencies are worked out on several cores.
@@ -205,13 +205,12 @@ func (s *Skeleton) fitsPart(part Part, withGens bool) bool {
 	return len(part.Members) > 0 && (!withGens || len(part.Pickups) == len(part.Members))
 }
 
-// eachPair visits the priced pairs, and all that may be full at either the scheduled or the published flows.
-func (n *namedAudit) eachPair(do visit) (err error) {
-	x := n.exposure
-	s := search{exposure: x, flowsMW: make([]float64, len(x.targets)), floorsMW: make([]float64, len(x.targets))}
-	s.visit = func(at int, e *event) {
-		if err == nil {
-			err = n.visitPair(at, n.events[e.number], do)
+// eachPair visits the priced pairs, and all that may be over at either the scheduled or the published flows.
+func (n *namedAudit) eachPair(toleranceFactor float64, do visit) (err error) {
+	x, seen := n.exposure, map[listedPair]bool{}
+	once := func(at int, e *event) {
+		if pair := (listedPair{at, e.number}); err == nil && !seen[pair] {
+			seen[pair], err = true, n.visitPair(at, n.events[e.number], do)
 		}
 	}
 	for _, p := range n.Priced {
@@ -223,27 +222,37 @@ func (n *namedAudit) eachPair(do visit) (err error) {
 		if !found || n.events[number][0] == nil {
 			return fmt.Errorf("branch %d has a price for named contingency %d, which is not guarded against", p.Line, number)
 		}
-		s.visit(at, n.events[number][0])
+		once(at, n.events[number][0])
 	}
-	for published, give := range []Give{n.Give, n.Give.Published()} {
-		for at, t := range x.targets {
-			flow := n.carried[at]
-			s.flowsMW[at], s.floorsMW[at] = flow.mw+float64(published)*flow.backMW, math.Inf(1)
-			if rateMW := x.ratingMW(&n.View, at); rateMW > 0 {
-				s.floorsMW[at] = rateMW + give.OverMW(t.id)
-			}
-		}
-		var events []*event
-		for _, number := range slices.Sorted(maps.Keys(n.events)) {
-			events = append(events, n.events[number][published])
-		}
-		r := newRoll(events, len(n.skeleton.regions))
-		if w := n.brief.filing; n.screener != nil && w != nil && w == n.screener.briefed { // a replica is auditing its own work
-			r.grownMW = w.grownMW[published]
-		}
-		s.run(r)
+	var events [2][]*event
+	for _, number := range slices.Sorted(maps.Keys(n.events)) {
+		events[0], events[1] = append(events[0], n.events[number][0]), append(events[1], n.events[number][1])
 	}
+	scheduled, published := n.searchAt(0, n.Give, once), n.searchAt(1, n.Give.Published(), once)
+	earlier, allowed := x.shortlists, allowances(toleranceFactor)
+	if n.screener != nil {
+		scheduled.runAfter(earlier[0], events[0], allowed[0])
+	} else {
+		for at := range scheduled.floorsMW {
+			scheduled.floorsMW[at] -= min(skinMW, max(scheduled.roomMW(at)/2, 0))
+		}
+		earlier[1] = scheduled.listing(newRoll(events[0], len(n.skeleton.regions)), func(number int) *event { return n.events[number][0] })
+	}
+	published.runAfter(earlier[1], events[1], allowed[1])
 	return err
+}
+
+// searchAt returns a search for what is over its limit, once so much of the take-back has been added.
+func (n *namedAudit) searchAt(ofBack float64, give Give, visit func(at int, e *event)) *search {
+	x := n.exposure
+	s := &search{x, make([]float64, len(x.targets)), make([]float64, len(x.targets)), visit}
+	for at, t := range x.targets {
+		s.flowsMW[at], s.floorsMW[at] = n.carried[at].mw+ofBack*n.carried[at].backMW, math.Inf(1)
+		if rateMW := x.ratingMW(&n.View, at); rateMW > 0 {
+			s.floorsMW[at] = rateMW + give.OverMW(t.id)
+		}
+	}
+	return s
 }
 
 // visitPair restates the lost branches as one flow, which moves the line as far at the pair's Factor as they all do.

@@ -20,7 +20,6 @@ type filing struct {
 
 	tree, sharedTree *merkle.Tree
 	flows            []namedFlow
-	grownMW          [2][]float32 // the counts of the events as they were scheduled, and as they are published: see sighting.go
 }
 
 // filing is nil in a pool that has no named contingency.
@@ -40,7 +39,6 @@ func (f *Flow) filing() *filing {
 			w.all[i] = fault.file(carrying)
 		}
 	})
-	w.countGrowth(n)
 	sharedLeaves := make([]merkle.Hash, len(n.all))
 	for i, c := range w.all {
 		for k := 0; c != nil && k < len(c.parts); k++ {
@@ -57,18 +55,6 @@ func (f *Flow) filing() *filing {
 	w.committed = Docket{Busy: n.busy, Fleet: n.fleet, Remnants: n.remnants, SharedRoot: w.sharedTree.Root()}
 	w.commitLists()
 	return w
-}
-
-func (w *filing) countGrowth(n *faults) {
-	for published := range w.grownMW {
-		events := make([]*event, len(w.all))
-		for i, c := range w.all {
-			if c != nil {
-				events[i] = c.events[published]
-			}
-		}
-		w.grownMW[published] = n.countNamedGrowth(events)
-	}
 }
 
 // commitLists puts them in order.

@@ -19,6 +19,8 @@ type exposure struct {
 	audited map[int]*fault // an agent keeps these from one audit to the next
 
 	anglesFrom map[int]*portAngles // by region
+	allLines   *route              // see routeFor
+	shortlists [2]*shortlist       // a replica's, from its last screenings: for the scheduled flows, and for the published ones
 
 	capacities   Capacities // the region's own
 	fleet        *fleet     // the last that was asked about
@@ -35,9 +37,8 @@ type target struct {
 // An effect is what is known of one trip's factors.
 type effect struct {
 	*trip
-	factors map[int][]float64 // by target, as they are asked for
-	// A region has columns for a trip that is felt everywhere, and for one that has leads if it has a part: see columnsOf.
-	columns   [][]float64
+	factors   map[int][]float64 // by target, as they are asked for
+	columns   [][]float64       // only for a trip that is felt everywhere: see columnsOf
 	onTargets map[int][]float64 // see fromLeadsOf
 }
 
@@ -124,7 +125,7 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 	shares := make([]float64, len(f.opened))
 	if f.wide != nil {
 		for i := range shares {
-			shares[i] = x.columnsOf(e, true)[i][at]
+			shares[i] = x.columnsOf(e)[i][at]
 		}
 		return shares
 	}
@@ -191,8 +192,7 @@ func (x *exposure) afterMW(at int, e *event, flowMW float64) float64 {
 func (x *exposure) findColumns(events []*event) int {
 	var fresh []*effect
 	for _, e := range events {
-		needed := e.feltEverywhere() || len(e.leads) > 0 && e.partOf(x.regionIndex) != nil
-		if needed && x.inside != nil && x.effectOf(e.fault).columns == nil {
+		if e.feltEverywhere() && x.inside != nil && x.effectOf(e.fault).columns == nil {
 			fresh = append(fresh, x.effectOf(e.fault))
 		}
 	}
@@ -202,7 +202,7 @@ func (x *exposure) findColumns(events []*event) int {
 	products := 8 * (x.inside.paths.Factor().Size() + len(x.inside.lines))
 	dense.InRuns(len(fresh), products, func(from, to int) {
 		for _, e := range fresh[from:to] {
-			x.columnsOf(e, false)
+			x.columnsOf(e)
 		}
 	})
 	return products * len(fresh)
@@ -228,9 +228,7 @@ type roll struct {
 	topsMW   [kinds][]float32
 	regions  []int // that have any which loses only branches
 
-	// grownMW is nil unless the events are among a set that a replica has counted: see sighting.go. whole says that they are all of it.
-	grownMW []float32
-	whole   bool
+	grownMW []float32 // nil unless the events are a set that a replica has counted: see sighting.go
 
 	fleet   *fleet
 	islands map[int]*islandRoll
@@ -285,8 +283,7 @@ func strongerFirst(a, b *event) int {
 }
 
 func (s *search) run(r *roll) {
-	dear := slices.Concat(r.unbounded, r.byRegion[producers][s.regionIndex], r.byRegion[anyUnits][s.regionIndex])
-	s.byColumns(dear)
+	s.byColumns(r.unbounded)
 	if len(r.all) > 0 {
 		s.atHome(r.byRegion[branchesOnly][s.regionIndex])
 		if s.sweepsAll() {
@@ -296,6 +293,7 @@ func (s *search) run(r *roll) {
 		s.branchesAfar(r)
 	}
 	if len(r.withUnits) > 0 {
+		s.atHome(slices.Concat(r.byRegion[producers][s.regionIndex], r.byRegion[anyUnits][s.regionIndex]))
 		s.unitsAfar(r)
 	}
 }
@@ -393,7 +391,7 @@ func (s *scout) fromAllAfar(at int, r *roll) {
 			continue
 		}
 		movedMW := s.fromAfar(at, j, float64(n.reach), byRegion[j])
-		if r.whole {
+		if r.grownMW != nil {
 			n.seenNamed = sightingOf(movedMW, r.grownMW[j])
 		}
 	}

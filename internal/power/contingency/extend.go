@@ -66,21 +66,26 @@ var trailCells = sync.Pool{New: func() any { return new([]float64) }}
 // shareCells is the same for the shares that it finds.
 var shareCells = sync.Pool{New: trailCells.New}
 
-// trailsInDoubt returns the signed trail of each of some lines that is in any doubt, and the sizes of its entries. It uses the memory of cells.
-func (p *Patch) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (trails, sizes [][]float64) {
-	s, here := p.skeleton, p.skeleton.trails[p.regionIndex]()
-	var doubted []int
-	isDoubted := make([]bool, len(lines))
+// linesInDoubt lists those of so many that are in any doubt, ascending.
+func linesInDoubt(count int, doubts []doubt) (doubted []int) {
+	isDoubted := make([]bool, count)
 	for _, d := range doubts {
 		for _, at := range d.lines {
 			isDoubted[at] = true
 		}
 	}
-	for at := range lines {
+	for at := range count {
 		if isDoubted[at] {
 			doubted = append(doubted, at)
 		}
 	}
+	return doubted
+}
+
+// trailsInDoubt returns the signed trail of each of some lines that is in any doubt, and the sizes of its entries. It uses the memory of cells.
+func (p *Patch) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (trails, sizes [][]float64) {
+	s, here := p.skeleton, p.skeleton.trails[p.regionIndex]()
+	doubted := linesInDoubt(len(lines), doubts)
 	width := here.Matrix().Stride
 	*cells = slices.Grow((*cells)[:0], 2*len(doubted)*width)
 	free := (*cells)[:cap(*cells)]
@@ -109,17 +114,36 @@ func (p *Patch) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (tr
 	return trails, sizes
 }
 
-// resolve tries a finer bound on each doubt, and then works out the shares.
+// resolve adds to the lines' lists those of the regions in doubt that are near.
 func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
+	near, nearShares := make([][]nearRegion, len(lines)), shareCells.Get().(*[]float64)
+	defer shareCells.Put(nearShares)
+	*nearShares = (*nearShares)[:0]
+	take := func(at, j int, shares []float64) {
+		if reach := reachAmong(shares); !c.quiet(&p.watches[lines[at]], float64(reach), j) {
+			near[at] = append(near[at], nearRegion{index: int32(j), reach: reach, first: int32(len(*nearShares))})
+			*nearShares = append(*nearShares, shares...)
+		}
+	}
+	if p.tables != nil && len(doubts) > 0 {
+		doubts = p.resolveByTables(lines, doubts, take)
+	}
+	c.resolveByTrails(p, lines, doubts, take)
+	for at, added := range near {
+		if added != nil {
+			c.skeleton.renew(&p.watches[lines[at]], added, *nearShares)
+		}
+	}
+}
+
+// resolveByTrails tries a finer bound on each doubt, and then works out the shares.
+func (c *Screener) resolveByTrails(p *Patch, lines []int, doubts []doubt, take func(at, regionIndex int, shares []float64)) {
 	s := c.skeleton
 	here := s.trails[p.regionIndex]()
 	var block, shares, signed []float64
 	kept := trailCells.Get().(*[]float64)
 	defer trailCells.Put(kept)
 	trails, sizes := p.trailsInDoubt(lines, doubts, kept)
-	near, nearShares := make([][]nearRegion, len(lines)), shareCells.Get().(*[]float64)
-	defer shareCells.Put(nearShares)
-	*nearShares = (*nearShares)[:0]
 	for _, d := range doubts {
 		j, there := d.regionIndex, s.trails[d.regionIndex]()
 		doubted := slices.DeleteFunc(d.lines, func(at int) bool {
@@ -143,15 +167,7 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 			} else {
 				sparse.Products(shares, trails[at], there.Of, d.shared)
 			}
-			if reach := reachAmong(shares); !c.quiet(&p.watches[lines[at]], float64(reach), j) {
-				near[at] = append(near[at], nearRegion{index: int32(j), reach: reach, first: int32(len(*nearShares))})
-				*nearShares = append(*nearShares, shares...)
-			}
-		}
-	}
-	for at, added := range near {
-		if added != nil {
-			s.renew(&p.watches[lines[at]], added, *nearShares)
+			take(at, j, shares)
 		}
 	}
 }

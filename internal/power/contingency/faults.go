@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -62,7 +61,7 @@ func (c *Screener) useNamed() {
 		*n = faults{sources: make([]source, regions), holdings: make([]holding, regions), all: make([]*fault, len(list))}
 	}
 	changed, switched := make([]bool, len(c.patches)), make([]bool, len(c.patches))
-	spread(len(c.patches), func(i int) {
+	c.EachRegion(func(i int) {
 		v := &c.views[i]
 		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle, v.Terminals, v.Capacities}
 		sameInputs := bytes.Equal(was.idle, is.idle) && slices.Equal(was.terminals, is.terminals) && slices.Equal(was.capacities, is.capacities)
@@ -209,7 +208,7 @@ type namedFlow struct {
 // namedFlows has every region's.
 func (f *Flow) namedFlows() []namedFlow {
 	all := make([]namedFlow, len(f.mw))
-	spread(len(all), func(i int) {
+	f.c.EachRegion(func(i int) {
 		v, patchFlows := &f.c.views[i], f.carried(i)
 		x := f.c.named.sources[i].exposure()
 		all[i] = namedFlow{x, make([]carried, len(x.targets))}
@@ -239,7 +238,8 @@ type hiddenFlow struct {
 type namedScreening struct {
 	*Flow
 	flows []namedFlow
-	roll  *roll // of the guarded faults whose flows are known
+	roll  *roll                   // of the guarded faults whose flows are known
+	event func(number int) *event // one of those, or nil
 	// floorsMW has, for each branch that a patch owns, the flow below which single outages are worse. The near lists serve only above it.
 	floorsMW [][]float64
 }
@@ -261,7 +261,7 @@ func (f *Flow) beginNamed(topsMW []float32) *namedScreening {
 		}
 	})
 	s.roll = newRoll(slices.DeleteFunc(slices.Clone(events), func(e *event) bool { return e == nil }), len(topsMW))
-	s.roll.grownMW, s.roll.whole = f.c.named.countNamedGrowth(events), true
+	s.roll.grownMW, s.event = f.c.named.countNamedGrowth(events), func(number int) *event { return events[number-1] }
 	for j := range topsMW {
 		s.floorsMW = append(s.floorsMW, slices.Repeat([]float64{math.Inf(1)}, len(f.c.patches[j].watches)))
 		for k := range kinds {
@@ -284,7 +284,9 @@ func (s *namedScreening) finish() [][]Finding {
 	if s == nil {
 		return nil
 	}
-	return parallel.Map(len(s.flows), s.screenRegion)
+	found := make([][]Finding, len(s.flows))
+	s.c.EachRegion(func(i int) { found[i] = s.screenRegion(i) })
+	return found
 }
 
 func (n namedFlow) on(branch int) carried { return n.flows[n.at[branch]] }
@@ -318,7 +320,10 @@ func (f *namedScreening) screenRegion(regionIndex int) (found []Finding) {
 		worsts[at].note(pair.Outage, pair.Factor, n.afterMW(at, e, s.flowsMW[at]))
 		s.floorsMW[at] = worsts[at].floorMW
 	}
-	s.run(f.roll)
+	n.shortlists[1] = s.listing(f.roll, f.event)
+	if !f.Published {
+		n.shortlists[0] = n.shortlists[1]
+	}
 	for _, at := range slices.Sorted(maps.Keys(worsts)) {
 		found = append(found, worsts[at].findings(n.ratingMW(v, at))...)
 	}

@@ -117,7 +117,7 @@ func (x *exposure) fleetMW(f *fleet) []float64 {
 	}
 	_ = f.withAngles(x.Patch, func(angles sparse.Vector) {
 		drivenMW := func(l *branch) float64 { return FlowAt(l.terms, angles) }
-		x.fleet, x.fleetFlowsMW = f, x.flowsOf(len(x.targets), x.capacitiesWithout(f.without), f.angles[x.region()].Coarse, drivenMW)
+		x.fleet, x.fleetFlowsMW = f, x.flowsOf(x.capacitiesWithout(f.without), f.angles[x.region()].Coarse, drivenMW)
 	})
 	return x.fleetFlowsMW
 }

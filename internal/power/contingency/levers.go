@@ -239,18 +239,14 @@ func (p *Patch) hasLevels(hubs []int) bool {
 func (s *Skeleton) anglesFromHubs(hubs []int) dense.Matrix {
 	stride := dense.StrideFor(len(hubs))
 	byBus := dense.Matrix{Cells: make([]float64, s.buses()*stride), Stride: stride}
-	dense.InRuns((len(hubs)+lanes-1)/lanes, 2*s.factor.Size(), func(first, end int) {
-		angles := make([]dense.Eight, s.buses())
-		for from := first * lanes; from < min(end*lanes, len(hubs)); from += lanes {
-			some := hubs[from:min(from+lanes, len(hubs))]
-			clear(angles)
-			for lane, j := range some {
-				angles[s.ports[j][0]][lane] = 1
-			}
-			s.factor.SolveEight(angles)
-			for bus := range angles {
-				copy(byBus.Row(bus, from, from+len(some)), angles[bus][:])
-			}
+	buses, places := make([]int, len(hubs)), map[int]int{}
+	for at, j := range hubs {
+		buses[at], places[s.ports[j][0]] = s.ports[j][0], at
+	}
+	s.solveEach(buses, func(hub, lane int, angles []dense.Eight) {
+		column := byBus.From(0, places[hub]).Cells
+		for bus := range angles {
+			column[bus*stride] = angles[bus][lane]
 		}
 	})
 	return byBus

@@ -34,7 +34,7 @@ func (a *Audit) NamedPairsSeen() (map[Name]float64, error) {
 		seen[pair.Name] = line.mw + pair.Factor*outage.mw
 		return nil
 	}
-	for _, task := range a.named.tasks(see) {
+	for _, task := range a.named.tasks(1, see) {
 		if err := task(); err != nil {
 			return nil, err
 		}
@@ -95,15 +95,4 @@ func (b *Brief) WithholdSplitting() (withheld bool) {
 		shown[0].Parts, shown[0].Digest = nil, digestOf(digestsOf(shown[0].Parts))
 	}
 	return len(shown) > 1
-}
-
-// SightNothingAt has every branch last seen all but unmoved by named contingencies, when the counts were those of a brief.
-func (c *Screener) SightNothingAt(b *Brief) {
-	for _, p := range c.patches {
-		for _, w := range p.watches {
-			for k, n := range w.near {
-				w.near[k].seenNamed = sightingOf(1e-9, b.filing.grownMW[0][n.index])
-			}
-		}
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -445,31 +444,5 @@ func TestARegionMustBeShownWhatSplitsAKnotAtTheEndOfItsTie(t *testing.T) {
 	}
 	if lies == 0 {
 		t.Error("no region was shown two")
-	}
-}
-
-// One screener's counts of growth say nothing about another's sightings, and a brief that has travelled has none.
-func TestAReplicaTrustsItsSightingsOnlyWithItsOwnBriefs(t *testing.T) {
-	t.Parallel()
-	g, maker, auditor := newLattice(2), new(contingency.Screener), new(contingency.Screener)
-	s := g.snapshot(t)
-	g.rate(s, s.flowIn(t, new(contingency.Screener), g.under))
-	f := s.flowIn(t, maker, g.under)
-	briefs, err := f.Briefs(f.Grades(), make([][]contingency.Priced, len(s.views)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.flowIn(t, auditor, g.under).Screen()
-	travelled, err := g.deliver(briefs)
-	if err != nil {
-		t.Fatal(err)
-	}
-	want, _, err := s.audit(maker, auditor.Patch, travelled)
-	if err != nil {
-		t.Fatal(err)
-	}
-	auditor.SightNothingAt(briefs[0])
-	if got, _, err := s.audit(maker, auditor.Patch, briefs); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("it looks at other pairs, with error %v", err)
 	}
 }

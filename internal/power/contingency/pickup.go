@@ -217,15 +217,15 @@ func (f *fault) moved(g, island int, fleetMW float64, fromLeads []float64) float
 	return fleetMW/f.units[g].survivingMW - fromLeads[g]
 }
 
-// flowsOf returns those of the first so many targets. It takes what the region's buses put in, its boundary's angles,
+// flowsOf returns those of the targets. It takes what the region's buses put in, its boundary's angles,
 // and what the skeleton drives through a branch.
-func (x *exposure) flowsOf(count int, own Capacities, boundary []float64, drivenMW func(*branch) float64) []float64 {
+func (x *exposure) flowsOf(own Capacities, boundary []float64, drivenMW func(*branch) float64) []float64 {
 	var angles, local sparse.Vector
 	if x.inside != nil {
 		angles, _ = x.inside.inject(own, boundary)
 	}
-	mw := make([]float64, count)
-	for at, t := range x.targets[:count] {
+	mw := make([]float64, len(x.targets))
+	for at, t := range x.targets {
 		switch {
 		case x.isTie(at):
 			mw[at] = drivenMW(&x.branches[t.index])
@@ -241,23 +241,19 @@ func (x *exposure) flowsOf(count int, own Capacities, boundary []float64, driven
 	return mw
 }
 
-// columnsOf is H, by target, for each member of a trip. It leaves out the ties unless they are asked for.
-func (x *exposure) columnsOf(e *effect, withTies bool) [][]float64 {
-	s, count := x.skeleton, len(x.targets)
-	if !withTies && e.wide == nil {
-		count -= len(x.branches) - len(x.sheet)
-	}
-	if len(e.columns) > 0 && len(e.columns[0]) >= count {
+// columnsOf is H, by target, for each member of a trip.
+func (x *exposure) columnsOf(e *effect) [][]float64 {
+	s := x.skeleton
+	if e.columns != nil {
 		return e.columns
 	}
-	e.columns = nil
 	if e.wide != nil {
 		e.columns = x.wideColumns(e.trip)
 	}
 	for i := len(e.columns); i < len(e.members); i++ {
 		k := &e.members[i].branch
 		drivenMW := func(l *branch) float64 { return s.driven(l, k) }
-		e.columns = append(e.columns, x.flowsOf(count, x.inside.sending(k.id), x.boundaryAngles(k), drivenMW))
+		e.columns = append(e.columns, x.flowsOf(x.inside.sending(k.id), x.boundaryAngles(k), drivenMW))
 	}
 	return e.columns
 }
@@ -276,23 +272,28 @@ func (x *exposure) boundaryAngles(k *branch) []float64 {
 
 // fromLeadsOf is a target's H, for each of a guarded fault's leads.
 func (x *exposure) fromLeadsOf(at int, f *fault) []float64 {
-	e, shares := x.effectOf(f), make([]float64, len(f.leads))
-	switch known, isKnown := e.onTargets[at]; {
-	case isKnown:
+	e, atHome := x.effectOf(f), !x.isTie(at) && f.partOf(x.regionIndex) != nil
+	if known, isKnown := e.onTargets[at]; isKnown {
 		return known
-	case !x.isTie(at) && f.partOf(x.regionIndex) != nil:
-		for h, column := range x.columnsOf(e, false)[len(f.opened):] {
-			shares[h] = column[at]
-		}
-	case x.hasTerms(at):
-		for h := range shares {
-			shares[h] = x.skeleton.driven(&x.branches[x.targets[at].index], &f.leads[h].branch)
-		}
-		if e.onTargets == nil {
-			e.onTargets = map[int][]float64{}
-		}
-		e.onTargets[at] = shares
 	}
+	shares := make([]float64, len(f.leads))
+	if !atHome && !x.hasTerms(at) {
+		return shares
+	}
+	for h := range f.leads {
+		lead := &f.leads[h].branch
+		if x.hasTerms(at) {
+			shares[h] = x.skeleton.driven(&x.branches[x.targets[at].index], lead)
+		}
+		if atHome && lead.regionIndex == x.regionIndex {
+			k, _ := x.inside.line(lead.id)
+			shares[h] += x.inside.paths.CarriedFrom(k, []int{at}, x.inside.stiff)[0]
+		}
+	}
+	if e.onTargets == nil {
+		e.onTargets = map[int][]float64{}
+	}
+	e.onTargets[at] = shares
 	return shares
 }
 
@@ -350,14 +351,14 @@ func (e *event) pickUp() {
 	}
 }
 
-// byColumns searches the region's lines for some events, and its ties too for those that are felt everywhere.
+// byColumns searches every target, for some events that are felt everywhere.
 func (s *search) byColumns(events []*event) {
 	s.findColumns(events)
 	const atOnce = 64 // each visit may raise a floor, which spares the later events
 	for some := range slices.Chunk(events, atOnce) {
 		columns, fleetsMW := make([][][]float64, len(some)), make([][]float64, len(some))
 		for i, e := range some {
-			columns[i] = s.columnsOf(s.effectOf(e.fault), e.feltEverywhere())
+			columns[i] = s.columnsOf(s.effectOf(e.fault))
 			if len(e.units) > 0 {
 				fleetsMW[i] = s.fleetMW(e.fleet)
 			}
@@ -374,9 +375,6 @@ func (s *search) byColumns(events []*event) {
 
 // sightByColumns adds to a list the pairs of one event that may be over their floors. afterMW is scratch space.
 func (s *search) sightByColumns(e *event, columns [][]float64, fleetMW, afterMW []float64, found []sighted) []sighted {
-	if len(columns) > 0 {
-		afterMW = afterMW[:len(columns[0])]
-	}
 	copy(afterMW, s.flowsMW)
 	for i, column := range columns {
 		dense.AddScaled(afterMW, e.sentMW[i], column)

@@ -46,13 +46,27 @@ func (v Vector) clearRemoved(f *Factor) {
 // Carried returns what some edges carry of a unit sent along one, while the kept nodes are held at zero. It works with fine
 // parts if wide is set. An edge's flow has the same bits whatever else is asked for.
 func (p *Paths) Carried(along int, edges []int, wide bool) []float64 {
+	return p.carried(along, edges, wide, func(x Vector) { p.send(x, along, Wide{Coarse: 1}) })
+}
+
+// CarriedFrom is Carried for a unit that is put in at the start of an edge, and comes out at the kept nodes.
+func (p *Paths) CarriedFrom(edge int, edges []int, wide bool) []float64 {
+	return p.carried(edge, edges, wide, func(x Vector) {
+		if from := p.edges[edge].From; p.removal[from] >= 0 {
+			x.Coarse[from] = 1
+		}
+	})
+}
+
+// carried is given a function that puts in something at the ends of one edge.
+func (p *Paths) carried(along int, edges []int, wide bool, inject func(x Vector)) []float64 {
 	w := p.begin([]int{along}, edges)
 	defer p.end(w)
 	part, x := p.held().restrict(p, w), w.zeros(p.Nodes())
 	if !wide {
 		x.Fine = nil
 	}
-	p.send(x, along, Wide{Coarse: 1})
+	inject(x)
 	x.Solve(part, Vector{})
 	flows := make([]float64, len(edges))
 	for i, edge := range edges {

@@ -10,6 +10,8 @@ import (
 type Push struct {
 	Solve, Edge int
 	Amount      float64
+	// OneEnded has the amount come out at the kept nodes instead. It is only for SweepPushes, and an edge that is not stiff.
+	OneEnded bool
 }
 
 // ProductsNs is about how long Products takes for so many solves.

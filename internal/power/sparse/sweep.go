@@ -62,7 +62,7 @@ func (t Tour) Packed() *Tour {
 func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
 	pushes := make([]Push, 0, len(dense.Lanes{}))
 	for lane, edge := range along {
-		pushes = append(pushes, Push{lane, edge, 1})
+		pushes = append(pushes, Push{Solve: lane, Edge: edge, Amount: 1})
 	}
 	t.sweep(along, pushes, nil, held, show)
 }
@@ -163,7 +163,9 @@ func (p *Paths) reduceLanes(w *walk, pushes, stiff []Push) {
 	}
 	for _, push := range pushes {
 		at(p.edges[push.Edge].From)[push.Solve] += push.Amount
-		at(p.edges[push.Edge].To)[push.Solve] -= push.Amount
+		if !push.OneEnded {
+			at(p.edges[push.Edge].To)[push.Solve] -= push.Amount
+		}
 	}
 	var shared, left []passed
 	for _, push := range stiff {

@@ -1,7 +1,7 @@
 package examine
 
 import (
-	"runtime"
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
@@ -89,13 +89,17 @@ func (d Dispatch) Audit(screener *contingency.Screener, briefs []*contingency.Br
 	for i := range d.Boundaries {
 		all[d.Boundaries[i].Region] = &d.Boundaries[i]
 	}
-	const regionsEach = 2
-	return parallel.Each(len(briefs), min(len(briefs)/regionsEach, runtime.GOMAXPROCS(0)), func(i int) error {
+	if briefs == nil { // the pool has no contingencies, though the screener may remember some
+		return nil
+	}
+	errs := make([]error, len(briefs))
+	screener.EachRegion(func(i int) {
 		b := &d.Boundaries[i]
 		audit, err := check.OpenBrief(screener.Patch(i), d.StandIns[i], b, all, slices.Contains(d.Absent, b.Region), briefs[i])
-		if err != nil {
-			return err
+		if err == nil {
+			err = audit.Check(k)
 		}
-		return audit.Check(k)
+		errs[i] = err
 	})
+	return cmp.Or(errs...)
 }
