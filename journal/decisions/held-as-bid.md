@@ -52,4 +52,4 @@ A liar can lower its own held `cost`, which is its word anyway.
 ## What failed
 
 - The first form dated inputs by the highest `inputs_from` in the signed file. A look at when `recut` sets that showed the covered interval to be enough.
-- `propose` cannot tell from a pool's file when a region last signed, since no roster names the interval of the switch. So the member's own folder is asked whether its agent has run since. An agent that has run, and has only sat out, passes.
+- `propose` cannot tell from a pool's file when a region last signed, since no roster names the interval of the switch. So the member's own folder is asked. We first asked only whether its agent had run since, and one that had only sat out passed (W30). Now the agent keeps the interval that last covered it before the switch, and its part must be newer. An agent that has lost its disk since cannot tell, and passes.

@@ -53,9 +53,26 @@ Drills on 32 cores, with agents on 10 Mbit/s. Each figure is the median of three
 
 The last lost because it shows the exact offers of stores that no price has come near. Before the third row, the quiet drills of intervals 2 to 5 were 30% slower with stores; with it they are 26% slower, on another seed.
 
+**Timed again** at c53d444b, on another new seed, with no change to the bidding. Each figure is the median of three drills on 32 cores, which took turns.
+
+| interval | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | mean of the warm ones, and its range |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no store, seconds | 5.58 | 1.87 | 1.80 | 2.64 | 1.76 | 4.88 | 2.59 | 4.56 | 2.87; 2.75 to 3.08 |
+| rounds | 11 | 3 | 3 | 2 | 2 | 4 | 2 | 4 | |
+| 3,000 stores, seconds | 5.61 | 1.88 | 2.17 | 2.89 | 1.81 | 4.78 | 2.18 | 3.17 | 2.68; 2.65 to 2.76 |
+| rounds | 11 | 3 | 4 | 4 | 3 | 4 | 3 | 4 | |
+
+Here the mean is 6% faster, and the worst interval 21% slower. So the figure depends on where the stores are. They also relieve the shortage, which makes the leader's work lighter.
+
+**What the extra rounds are for.** We listed what each round of `solve` lacked in intervals 2 to 5, on a third seed. A first round lacked 3 to 20 offers: stores that had never been shown, shortages, and other units.
+Each second round that was not the last lacked one pair, in one region. No round lacked only stores' offers, so to bid every store would have saved none by itself. A grid without stores is simply stiller: two of its four intervals lacked nothing.
+
 ## What was judged
 
 The outside judge passed `rts-gmlc-3-stores` in `solve` and in a drill, and 34 workloads from `scripts/make-stores`, of 5 to 2,000 buses. Ten of those were drills, with absences, refusals, undispatched regions and lost disks among them.
 
 None of those ended in a central solve until we forced one, and that found **a second wrong guess.** We had added the stores' figures to `check.OutputsAgree`. But a central solve's result is compared with one that is made from
 the disclosure, which has no energies, so every such interval was refused. Those figures are the region's word, and no check of a round reads them.
+
+**A failure that is not of the stores.** `make-stores --faults` sets a deadline of 12 s, so the patience is 1.5 s. With 40 regions its `kill` empties the disks of a process of ten, and on a busy machine those were back after 1.8 s.
+They were left out, which the judge does not allow for a fault of 0.5 s. 6b98f595 does the same. With the usual deadline they are covered.
