@@ -11,7 +11,12 @@ import (
 // readBids finds whose each offer is, and narrows the range of any generator that is
 // alone in a block.
 func (a *attacker) readBids(round int, report *model.Report) {
-	footprints, prices := a.network.footprints(report.Monitored), a.prices(round)
+	footprints := a.network.footprints(report.Monitored)
+	if model.Sketches(report) {
+		a.readSketch(report, footprints)
+		return
+	}
+	prices := a.prices(round)
 	for _, bid := range report.Bids.Offers {
 		for _, gen := range a.owners(bid, footprints) {
 			a.note(gen, a.data.Gens[gen].MinMW-bid.LowMW, bid.Price, fromBid)
@@ -26,11 +31,21 @@ func (a *attacker) readBids(round int, report *model.Report) {
 			}
 			near := block.Price - math.Copysign(width, block.HighMW+block.LowMW)
 			low, high := min(near, block.Price), max(near, block.Price)
-			if low >= band[1] || high <= band[0] { // the offer has changed, or this is its first band
+			if *band == [2]float64{} || low >= band[1] || high <= band[0] { // the offer has changed, or this is its first band
 				*band = [2]float64{low, high}
 			}
 			band[0], band[1] = max(band[0], low), min(band[1], high)
 			a.note(gen, a.data.Gens[gen].MinMW-block.LowMW, (band[0]+band[1])/2, fromBlock)
+		}
+	}
+}
+
+// readSketch takes each offer to pass through the middle of its stroke.
+func (a *attacker) readSketch(report *model.Report, footprints [][]float64) {
+	for _, stroke := range report.Bids.Offers {
+		for _, gen := range a.owners(stroke, footprints) {
+			g := a.data.Gens[gen]
+			a.note(gen, (g.MinMW+g.MaxMW)/2, stroke.Price+stroke.Rise*(stroke.LowMW+stroke.HighMW)/2, fromBlock)
 		}
 	}
 }

@@ -14,13 +14,13 @@ func TestAColdStartThatIsCutShortEndsAllTheSameAndBidsNoSooner(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for cut := 2; cut <= 5; cut++ {
+	for cut := 1; cut <= 5; cut++ {
 		var p Pool
 		blurred, solved := 0, false
 		for n := 1; n <= 8 && !solved; n++ {
 			ctx, refuse := context.WithCancel(t.Context())
 			out := p.Interval(ctx, w.Regions(n), Options{Method: bids, Alter: func(round int, in []model.Input, _ *model.Update) {
-				if in[0].Report.Bids == nil {
+				if !model.BidsExactly(in[0].Report) {
 					blurred++
 				}
 				if round == cut {

@@ -12,7 +12,7 @@ import (
 // rounding, nor slow convergence, nor anything that others send can fail it.
 // Their errors complete the sentence "Region N is left out because ...".
 //
-// Under one ruling bids may only grow, so a region that changes its own is caught. But the checks
+// Under one ruling bids may only grow, but for the one step from a sketch to exact bids, so a region that changes its own is caught. But the checks
 // make no attempt to tell whether an ADMM report's model is true, since a region
 // that churns looks just like an honest one whose neighbour does. They only
 // make sure that no region can put off the central solve (see model/disclose.go), or
@@ -37,6 +37,9 @@ func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) err
 	var want model.Report
 	want.Echo(basedOn, slice)
 	bidsStand := !slice.Disclose && basedOn.Bids != nil && basedOn.Ruling.Equal(want.Ruling)
+	if model.Sketches(basedOn) && want.Steps >= model.BidStep {
+		bidsStand = false // exact bids take the sketch's place
+	}
 	switch {
 	case answer.Residuals == nil:
 		return errors.New("it did not say how far the update was from its optimum")

@@ -22,7 +22,7 @@ func Offers(r *model.Report, limits grid.OfferLimits, reliefs []float64) error {
 	if r.Disclosure != nil {
 		return RegionOffers(&r.Disclosure.Region, limits)
 	}
-	if r.Bids == nil || limits.IsZero() {
+	if !model.BidsExactly(r) || limits.IsZero() { // a sketch sets no price, and its cells may straddle a limit
 		return nil
 	}
 	for k := range r.Bids.Offers {
@@ -39,7 +39,7 @@ func Offers(r *model.Report, limits grid.OfferLimits, reliefs []float64) error {
 
 // FirmBids sees that a valid report passes the pool's cap or floor at the price of firm loop flow only for as much as its ruling allows.
 func FirmBids(r *model.Report, limits grid.OfferLimits, p grid.Penalties) error {
-	if r.Bids == nil {
+	if !model.BidsExactly(r) {
 		return nil
 	}
 	for _, sign := range []float64{1, -1} {

@@ -25,7 +25,7 @@ func bidsOf(t *testing.T, g grid.Gen) *model.Report {
 			bids.Offers = append(bids.Offers, u.Bid(u.MinMW), u.Bid((u.MinMW+u.MaxMW)/2), u.Bid(u.MaxMW))
 		}
 	}
-	return &model.Report{Bids: bids}
+	return &model.Report{Bids: bids, Steps: model.BidStep}
 }
 
 var (
@@ -54,9 +54,18 @@ func TestNoOfferBeyondTheCapOrTheFloorPasses(t *testing.T) {
 	}
 }
 
+func TestASketchMayStraddleTheCap(t *testing.T) {
+	sketch := bidsOf(t, grid.Gen{MaxMW: 100, C1: 999.5, C2: 0.005})
+	sketch.Steps = model.BidStep - 1
+	if err := Offers(sketch, usualLimits, reliefs); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestReserveIsHeldToTheCapButNotToTheFloor(t *testing.T) {
 	for price, passes := range map[float64]bool{0: true, 1000: true, 1000.01: false} {
 		bid := &model.Report{
+			Steps:   model.BidStep,
 			Entries: []model.Entry{{EntryName: model.RequirementEntry(grid.Requirement{Product: 1})}},
 			Bids:    &model.Bids{Offers: []model.Bid{{HighMW: 10, Price: price, Effects: []model.Effect{{PerMW: 1}}}}},
 		}

@@ -9,7 +9,9 @@
 //	ADMM   y = BaseMW + W × x                            report.go    5 to 25 rounds
 //
 // With bids, the region reveals the offers that are at its prices, and leaves its other generators at their limits.
-// That needs a rough idea of the prices, so a cold start takes a few ADMM rounds first. Those are variable-metric
+// That needs a rough idea of the prices, so a cold start first bids a sketch of all its generators (sketch.go).
+//
+// ADMM rounds are for a pool that has chosen them, and for a region whose sketch is too much for its line. They are variable-metric
 // ADMM in price space. Each generator stands in as a straight supply line through a point of its offer curve
 // (supply.go), which is blurred unless the price is near it (blur.go). After each round it slides back onto its
 // curve and changes its slope: steeper if it is marginal, flatter if it is at a limit.

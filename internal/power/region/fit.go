@@ -38,7 +38,8 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 			}
 			return distanceOf(new(r.Units[i].Bid(s.book.fromMW[i])), prices[r.Units[i].BusIndex])
 		}
-		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered), s.book.paid}
+		s.book = new(*s.book)
+		s.book.offered = slices.Clone(s.book.offered)
 		newOffers = s.book.offered[offers:]
 		slices.SortStableFunc(newOffers, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
 		needed = sort.Search(len(newOffers), func(k int) bool { return distance(newOffers[k]) > 0 })

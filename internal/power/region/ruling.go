@@ -39,7 +39,9 @@ func (r *Region) carryOver(s *state, prices []float64) {
 		s.supplies[i] = wake(u, supply{mw: u.Start(amountsMW[u.Source])}, prices[u.BusIndex])
 		s.supplies[i].anchor = prices[u.BusIndex]
 	}
-	if s.book != nil {
+	if s.book.exact() {
 		s.book = r.startBidding(s.supplies, prices)
+	} else if s.book != nil {
+		s.book = r.sketch(s.supplies)
 	}
 }

@@ -79,7 +79,7 @@ func TestClearingStopsAtItsBudget(t *testing.T) {
 		if _, err := s.clear(m); err != nil || m.Work < 1000 {
 			return
 		}
-		m.Budget, m.Work = m.Work/4, 0
+		m.Budget, m.AuctionBudget, m.Work = m.Work/4, m.Work/4, 0
 		s.last = nil
 		if _, err := s.clear(m); err == nil {
 			t.Error("a market was cleared in a quarter of the work that it takes")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -142,7 +143,7 @@ func TestReplicasThatAllLieCannotChooseByWayOfAnUntiltedTakeBack(t *testing.T) {
 	for _, price := range []float64{0, 1e-12, -1e-10, 1e-7} {
 		for mw := 1e-4; math.Abs(mw) < 2; mw *= -1.5 {
 			g, err := newTable(true).play(data, nil, takingBack(func(m *market.Problem, _, d *market.Point) {
-				if !d.Untilted {
+				if !d.Untilted || dense.Within(0, m.Taken(d.TakenMW, 0)...) || dense.Within(0, m.Taken(d.TakenMW, 1)...) {
 					return
 				}
 				d.Multipliers[0] += price

@@ -68,7 +68,8 @@ func TestALargeRegionConvergesAndLetsGoOfLinesThatEmptied(t *testing.T) {
 	p, most := newTestPool(), 0
 	p.observe = func(iv *interval, _ *model.Update) { most = max(most, len(iv.in[0].Report.Monitored)) }
 	iv := p.solve(t, flatAndTight(t, 1500))
-	if last := len(iv.in[0].Report.Monitored); iv.round > 30 || last >= most {
+	letsGo := !usualMethod.Bids // a report with bids keeps its lines
+	if last := len(iv.in[0].Report.Monitored); iv.round > 30 || letsGo && last >= most {
 		t.Errorf("after %d rounds it monitors %d lines, and monitored at most %d", iv.round, last, most)
 	}
 }
