@@ -33,12 +33,13 @@ func TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself(t *testing.T) {
 	}
 }
 
-// On these lines a cold start's rounds outlast the deadline, and a warm interval's do not.
+// On these lines, and with these solves, a cold start's rounds outlast the deadline, and a warm interval's do not.
 func TestAPoolWhoseColdStartOutlastsItsDeadlineGoesOnWhereItLeftOff(t *testing.T) {
 	t.Parallel()
 	needsBids(t) // plain rounds outlast this deadline even when warm
 	s := Calm(1)
 	s.Intervals, s.Latency, s.Settings.DeadlineMs = 6, 110*time.Millisecond, 4000
+	s.Faults = []Fault{{At: Moment{Message: "ReplicaStatus"}, Whom: AllReplicas, What: LongSolves(200 * time.Millisecond)}}
 	w := must(synth.Generate(synth.Options{Buses: 280, Regions: s.Regions, Intervals: 6, Seed: 1}))
 	s.Data = func(n uint64) []*grid.Region { return w.Regions(min(int(n), 6)) }
 	r := play(t, s, keepsPrivacy)

@@ -29,11 +29,11 @@ var smallGrid = sync.OnceValue(func() *workload.Workload {
 	return must(synth.Generate(synth.Options{Seed: 1, Regions: 10, Buses: 300}))
 })
 
-// manySteps is coldRing on a grid that takes many steps, and with a deadline that has room for them.
+// manySteps is coldRing on a grid and by a method that take many steps, and with a deadline that has room for them.
 func manySteps(replicas int, whom Target, what Harm) Scenario {
 	s := coldRing(replicas, whom, what)
 	s.Regions, s.Data = 10, func(interval uint64) []*grid.Region { return smallGrid().Regions(int(interval)) }
-	s.Settings.DeadlineMs = (3 * time.Minute).Milliseconds()
+	s.Settings.Method, s.Settings.DeadlineMs = pool.ADMM, (3 * time.Minute).Milliseconds()
 	return s
 }
 
