@@ -142,6 +142,28 @@ func TestAPacedUplinkHoldsBackBulkButNoHeartbeat(t *testing.T) {
 	})
 }
 
+func TestARoundsFrameHasNearlyAllOfAPacedUplinkAndTheBackgroundStillMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytes = 500_000 // half a second of the line
+		uplink := gate.NewUplink(8)
+		uplink.SetBusy(true)
+		var servers []*Link
+		for i, lane := range []outbox.Lane{outbox.Bulk, outbox.Background, outbox.Background} {
+			client, server, _ := pair(t, Limits{Uplink: uplink, Share: string(rune('a' + i))})
+			servers = append(servers, server)
+			go client.Receive()
+			client.Post(make([]byte, bytes), outbox.Route{Lane: lane})
+		}
+		go servers[1].Receive()
+		go servers[2].Receive()
+		started := time.Now()
+		must(servers[0].Receive())
+		if took, beside := time.Since(started), servers[1].received.Load(); took > 700*time.Millisecond || beside < bytes/20 {
+			t.Errorf("the round's frame took %v, and %d bytes of another came meanwhile", took, beside)
+		}
+	})
+}
+
 func TestLittleHistoryIsInFlightWhileRoundsRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lim := Limits{Uplink: gate.NewUplink(0)}

@@ -29,6 +29,9 @@ const (
 	slowWrite                      = 20 * time.Millisecond
 	// grantBytes is the most that a link takes of a paced uplink in one turn.
 	grantBytes = 16 << 10
+	// backgroundGrantBytes is the most for what no round waits for, while rounds are running. Lanes order only one link's frames.
+	// Without this, a region's inputs on their way to two witnesses would take two thirds of its line from its report.
+	backgroundGrantBytes = grantBytes / 16
 	// backgroundWindowBytes bounds the history in flight while rounds are running,
 	// and so what it can add to any queue on the way: 20 ms at 100 Mbit/s.
 	backgroundWindowBytes = 256 << 10

@@ -220,7 +220,11 @@ func (l *Link) nextChunk() (outbox.Chunk, bool) {
 		last = outbox.Urgent
 		if lane, leftBytes, any := l.outbox.Waiting(); any && lane != outbox.Urgent && !l.applying {
 			l.applying = true
-			go l.applyForCredit(min(headerBytes+leftBytes, grantBytes) - l.credit)
+			bytes := min(headerBytes+leftBytes, grantBytes) - l.credit
+			if lane > outbox.Bulk && uplink.Busy() {
+				bytes = min(bytes, backgroundGrantBytes)
+			}
+			go l.applyForCredit(bytes)
 		}
 	}
 	c, ok := l.outbox.Next(chunkBytes, last)
