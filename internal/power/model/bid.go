@@ -120,7 +120,7 @@ var errTwins = errors.New("an offer's twin is missing, or the twins are too many
 func (b *Bid) Code(c *wire.Coder) {
 	codeBareBid(c, b)
 	if b.Twin == 0 {
-		wire.Each(c, &b.ShiftFactors, maxColumns, codeMostlyZero)
+		codeStepped(c, &b.ShiftFactors, maxColumns)
 	}
 }
 

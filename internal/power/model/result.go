@@ -24,7 +24,7 @@ type LossPoints struct{ Resistances, MW []float64 }
 func (p *LossPoints) code(c *wire.Coder) {
 	codeIfAny(c, &p.Resistances, MaxLineLimits)
 	if len(p.Resistances) > 0 {
-		wire.Each(c, &p.MW, MaxLineLimits, codeMostlyZero)
+		wire.Each(c, &p.MW, MaxLineLimits, CodeDecimal)
 	}
 }
 

@@ -2,6 +2,7 @@ package signed
 
 import (
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -51,4 +52,17 @@ func (rep *Report) codeLeftover(c *wire.Coder) {
 	if model.HasFlows(note) { // which fails only a decoder
 		c.Fail("a note's flows are written out, though they follow from its stand-in")
 	}
+}
+
+// stateRemainder is like stateLeftover, for the stand-in's lists by bus.
+func (res *Result) stateRemainder() {
+	if f := &res.StandIn.Frozen; f.Wiring != nil || len(res.Remainder) == 0 {
+		res.Remainder = interior.Remainder(f, &res.Result)
+	}
+}
+
+func (res *Result) codeRemainder(c *wire.Coder) {
+	const restoredPerByte = 8 // a figure takes a byte at least
+	c.Bytes(&res.Remainder)
+	c.Spend(restoredPerByte * len(res.Remainder))
 }

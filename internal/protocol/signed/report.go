@@ -71,6 +71,7 @@ type Result struct {
 	Overloads                     model.Overloads
 	Listing                       model.Listing
 	Leftover                      *contingency.Note // see flows.go; nil without a note
+	Remainder                     []byte            // of the stand-in's lists by bus: see interior.Remainder
 
 	Inputs, HeadroomMW uint64    // see dispatch.Part
 	Commitment         pool.Hash // likewise
@@ -119,7 +120,7 @@ func (rep *Report) passNs() int {
 	const entryNs = 50
 	entries := rep.Values.Bids.Count() + len(rep.Values.Monitored)
 	if rep.Result != nil {
-		entries += len(rep.Result.StandIn.BusMW)
+		entries += len(rep.Result.Outputs.Prices)
 	}
 	return entryNs * entries
 }
@@ -149,6 +150,7 @@ func (rep *Report) Sign(secret *pool.Secret) pool.Hash {
 		res.BoundaryDigest, res.StandInDigest = dispatch.BoundaryDigest(&res.Boundary), dispatch.StandInDigest(&res.StandIn.Frozen)
 		res.Overloads, res.Listing = res.Boundary.Overloads(), res.Boundary.Listing()
 		rep.stateLeftover()
+		res.stateRemainder()
 		part := rep.Part()
 		res.Endorsement = part.Leaf().Endorse(rep.Roster, secret)
 	}
@@ -331,6 +333,7 @@ func (rep *Report) Code(c *wire.Coder) {
 func (res *Result) Code(c *wire.Coder) {
 	res.Result.CodeAbridged(c)
 	res.StandIn.CodeInReport(c)
+	res.codeRemainder(c)
 	res.BoundaryDigest.Code(c)
 	res.StandInDigest.Code(c)
 	res.Overloads.Code(c)

@@ -43,15 +43,15 @@ func Reckon(s *model.StandIn, r *model.Result, genBuses []int) (*Reckoning, erro
 	if err != nil {
 		return nil, err
 	}
-	losses, err := study.network.lossesAt(r.Points, s.Equivalent.Ties)
+	losses, err := study.network.lossesAt(r.Points, s.Equivalent.Ties, newLosses)
 	if err != nil {
 		return nil, err
 	}
 	return study.network.reckon(losses, s, r.Outputs.Unpriced(), r.Boundary.Published(), genBuses)
 }
 
-// lossesAt takes points from a sender who may be hostile.
-func (n *Network) lossesAt(p model.LossPoints, ties []grid.Tie) (*Losses, error) {
+// lossesAt takes points from a sender who may be hostile. It returns what measure, such as newLosses, makes of them.
+func (n *Network) lossesAt(p model.LossPoints, ties []grid.Tie, measure func(*Network, []grid.Tie) *Losses) (*Losses, error) {
 	if len(p.Resistances) == 0 {
 		return nil, nil
 	}
@@ -72,8 +72,8 @@ func (n *Network) lossesAt(p model.LossPoints, ties []grid.Tie) (*Losses, error)
 		}
 	}
 	rerated := *n
-	rerated.Rerate(data)
-	return rerated.losses, nil
+	rerated.rerateLines(data)
+	return measure(&rerated, data.Ties), nil
 }
 
 // reckon prices unpriced outputs. b is as published, and x is nil unless the region's own losses count.
