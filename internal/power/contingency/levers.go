@@ -63,6 +63,7 @@ type unitSieve struct {
 	*Patch
 	topsMW []float32
 	ofCaps []float32 // in a replica: each top over its region's cap
+	places []int32   // by region: its place among the hubs plus 1, or 0
 	mostMW float64
 	// A replica's has the greatest of those for each block of hubs.
 	blockTopsMW, blockOfCaps []float32
@@ -89,8 +90,9 @@ func (p *Patch) unitSieve(topsMW []float32) *unitSieve {
 		return nil
 	}
 	s.topsMW, s.ofCaps = make([]float32, len(p.hubs)), make([]float32, len(p.hubs))
+	s.places = make([]int32, len(topsMW))
 	for at, j := range p.hubs {
-		s.topsMW[at] = topsMW[j]
+		s.topsMW[at], s.places[j] = topsMW[j], int32(at+1)
 		if p.reach == nil && topsMW[j] > 0 {
 			s.ofCaps[at] = topsMW[j] / p.screener.capsMW[j]
 		}
@@ -119,8 +121,8 @@ func (s *unitSieve) levers(i int, share, roomMW float64) iter.Seq[lever] {
 		}
 		w := s.watchOf(i)
 		for _, n := range w.near {
-			at, isHub := slices.BinarySearch(s.hubs, int(n.index))
-			if !isHub || tops[at] == 0 || (abs32(levels[at]-u)+n.reach)*tops[at] <= passMW {
+			at := s.places[n.index] - 1
+			if at < 0 || tops[at] == 0 || (abs32(levels[at]-u)+n.reach)*tops[at] <= passMW {
 				continue
 			}
 			if !yield(lever{int(n.index), float64(n.reach), float64(levels[at]), share}) {

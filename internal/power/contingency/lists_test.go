@@ -446,3 +446,47 @@ func TestARegionMustBeShownWhatSplitsAKnotAtTheEndOfItsTie(t *testing.T) {
 		t.Error("no region was shown two")
 	}
 }
+
+// After a switching, a reader that has had a preview is sent no shape of what it was shown before.
+func TestAPreviewSparesAReaderThePartsOfARegionThatHasSwitched(t *testing.T) {
+	t.Parallel()
+	g, c := newLattice(2), new(contingency.Screener)
+	briefs := func(s snapshot) []*contingency.Brief {
+		f := s.flowIn(t, c, g.under)
+		briefs, err := f.Briefs(f.Grades(), make([][]contingency.Priced, len(s.views)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return briefs
+	}
+	s := g.snapshot(t)
+	g.rate(s, s.flowIn(t, c, g.under))
+	before := briefs(s)
+	for i := range g.Branches {
+		g.Branches[i].ReactancePU *= 1 + 1e-3*g.Float64()
+	}
+	s = g.snapshot(t)
+	g.keepsRatings = true
+	g.rate(s, s.flowIn(t, c, g.under))
+	var sentBytes [2]int
+	for previewed := range sentBytes {
+		g.readers = [regionCount]contingency.Reader{}
+		if _, err := g.deliver(before); err != nil {
+			t.Fatal(err)
+		}
+		for i, b := range before {
+			g.readers[i].Keep()
+			if preview := contingency.NewPreviewer(s.equivalents, s.views, g.under).Preview(b.Outline()); previewed == 1 && preview != nil {
+				g.readers[i].Expect(pooltest.Copy(preview))
+			}
+		}
+		g.sentBytes = 0
+		if _, err := g.deliver(briefs(s)); err != nil {
+			t.Fatal(err)
+		}
+		sentBytes[previewed] = g.sentBytes
+	}
+	if 10*sentBytes[1] > 7*sentBytes[0] {
+		t.Errorf("the dockets take %d bytes without previews, and %d with them", sentBytes[0], sentBytes[1])
+	}
+}

@@ -139,9 +139,9 @@ func (in *Inside) cutAt(c *cut, lines []int) {
 func (in *Inside) member(l int, lines []int) Member {
 	line := &in.lines[l]
 	if grid.IsLead(line.ID) {
-		return in.leadMember(line.ID, lines)
+		return in.leadMember(l, lines)
 	}
-	m := Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}}
+	m := Member{Line: Line{Branch: line.ID, Terms: in.termsOf(l), MWPerRad: line.MWPerRad}}
 	var fine []sparse.Wide
 	if !within(fineMWPerRad, line.MWPerRad) {
 		fine, m.FineTerms = in.fineCouplings(l, lines)
@@ -217,19 +217,26 @@ func (p *Patch) holdingOf(v *View) (h holding) {
 
 // partFrom returns a part that has no members if none is in service.
 func (p *Patch) partFrom(c *cut, busy *busyBuses) Part {
-	part := Part{Index: p.regionIndex, Members: slices.Clip(c.members), Pieces: slices.Clone(c.pieces)}
+	part := Part{Index: p.regionIndex, Members: c.members, Pieces: slices.Clone(c.pieces)}
 	for i := range part.Pieces {
 		part.Pieces[i].Busy = busy.in(c.fragments, i) > 0
 	}
 	if !slices.ContainsFunc(part.Members, part.inService) {
 		part.Members, part.Pieces = nil, nil
 	}
-	for _, id := range c.ties {
-		if p.skeleton.tieOrBlank(p.regionIndex, id).tie {
-			part.Members = append(part.Members, Member{Line: Line{Branch: id}})
+	part.Members = p.skeleton.withTies(part.Members, p.regionIndex, c.ties)
+	return part
+}
+
+// withTies follows some members with those of some ties that are closed, and that the region at an index owns.
+func (s *Skeleton) withTies(members []Member, regionIndex int, ties []int) []Member {
+	members = slices.Clip(members)
+	for _, id := range ties {
+		if s.tieOrBlank(regionIndex, id).tie {
+			members = append(members, Member{Line: Line{Branch: id}})
 		}
 	}
-	return part
+	return members
 }
 
 // labelledHash is that of what some function codes, under a label.

@@ -101,15 +101,11 @@ func (in *Inside) sending(branch int) []Capacity {
 
 // leadMember describes 1 MW that is put in at the far end of a lead, as another member does 1 MW that is sent along it.
 func (in *Inside) leadMember(lead int, lines []int) Member {
-	angles, boundaryMW := in.inject(in.sending(lead), nil)
-	m := Member{Line: Line{Branch: lead, MWPerRad: 1}}
-	for bus, mw := range boundaryMW {
+	m := Member{Line: Line{Branch: in.lines[lead].ID, MWPerRad: 1}, Couplings: in.paths.CarriedFrom(lead, lines, in.stiff)}
+	for bus, mw := range in.paths.ReducedFrom(lead) {
 		if mw != 0 {
 			m.Terms = append(m.Terms, Term{bus, mw})
 		}
-	}
-	for _, l := range lines {
-		m.Couplings = append(m.Couplings, in.flowMW(l, angles))
 	}
 	return m
 }

@@ -1,6 +1,11 @@
 package contingency
 
-import "testing"
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
 
 // previewSheet has lines from 1 to a count, each with twenty terms of some weight.
 func previewSheet(count int, weight float64) (sheet []Line) {
@@ -22,13 +27,18 @@ func briefShowing(index int, lines []Line) *Brief {
 	return &Brief{Excerpts: []Excerpt{e}}
 }
 
+// previewOf takes the new sheets of two regions.
+func previewOf(shown *Brief, first, second []Line) *Brief {
+	return NewPreviewer(nil, []View{{Sheet: first}, {Sheet: second}}, grid.Contingencies{}).Preview(shown.Outline())
+}
+
 // readerOf has been shown a brief of the dispatch in force.
 func readerOf(b *Brief) *Reader { return &Reader{last: b, inForce: b} }
 
 func TestAPreviewLetsAReaderNameTheLinesOfARegionThatHasSwitched(t *testing.T) {
 	shown, switched := briefShowing(1, previewSheet(9, 1)[:5]), previewSheet(9, 2)
 	r := readerOf(shown)
-	r.Expect(shown.Outline().Preview([][]Line{switched, switched}))
+	r.Expect(previewOf(shown, switched, switched))
 	m := r.Recall()
 	if !m.names(readerOf(briefShowing(1, switched[:5])).Recall().Known[0]) {
 		t.Error("the reader does not name the new lines")
@@ -36,7 +46,7 @@ func TestAPreviewLetsAReaderNameTheLinesOfARegionThatHasSwitched(t *testing.T) {
 	if !m.names(readerOf(shown).Recall().Known[0]) || len(m.Known) != 2 {
 		t.Error("the reader has lost the lines of the dispatch in force, or holds others too")
 	}
-	if p := shown.Outline().Preview([][]Line{switched, nil}); len(p.Excerpts) > 0 {
+	if previewOf(shown, switched, nil) != nil {
 		t.Error("a region that has not switched is previewed")
 	}
 }
@@ -58,6 +68,29 @@ func TestAPreviewCannotSwellAReadersMemory(t *testing.T) {
 		c.reader.Expect(c.preview)
 		if len(c.reader.Recall().Known) != before {
 			t.Errorf("a preview %s is taken", name)
+		}
+	}
+}
+
+func TestAPreviewsPartsAreHeldOnlyInThePlaceOfOthersOfTheirSize(t *testing.T) {
+	swollen := docketOf(5, 2, 1)
+	swollen.Docket.eachPart(func(_ int, part *Part) { part.Pieces[0].Buses = make([]int, 1000) })
+	for name, c := range map[string]struct {
+		preview     *Brief
+		least, most float64 // of the next docket that travels
+	}{
+		"true":          {docketOf(5, 2, 1), 0, 0.3},
+		"of many more":  {docketOf(50, 2, 1), 0, 0.3},
+		"false":         {docketOf(5, 3, 1), 1, 1},
+		"far too large": {swollen, 1, 1},
+	} {
+		r := readerOf(docketOf(5, 1, 1))
+		r.Expect(c.preview)
+		if held := wire.Measure(r.last).Bytes; held > 2*wire.Measure(r.inForce).Bytes {
+			t.Errorf("after a preview that is %s the reader holds %d bytes", name, held)
+		}
+		if share := readDocket(t, r, docketOf(5, 2, 1)); share < c.least || share > c.most {
+			t.Errorf("after a preview that is %s, %.2f of the docket travels", name, share)
 		}
 	}
 }

@@ -174,10 +174,20 @@ func (f *Factor) restrict(p *Paths, w *walk) *Factor {
 
 // Reduced returns what an amount sent along an edge comes to at the kept nodes. It has the very bits of a whole Reduce with fine parts.
 func (p *Paths) Reduced(along int, amount float64) []float64 {
+	return p.reduced(along, func(x Vector) { x.Move(p.edges[along].From, p.edges[along].To, amount, -1) })
+}
+
+// ReducedFrom is Reduced for a unit that is put in at the start of an edge.
+func (p *Paths) ReducedFrom(edge int) []float64 {
+	return p.reduced(edge, func(x Vector) { x.Coarse[p.edges[edge].From] = 1 })
+}
+
+// reduced is given a function that puts in something at the ends of one edge.
+func (p *Paths) reduced(along int, inject func(x Vector)) []float64 {
 	w := p.begin([]int{along})
 	defer p.end(w)
 	part, x := p.factor.restrict(p, w), w.zeros(p.Nodes())
-	x.Move(p.edges[along].From, p.edges[along].To, amount, -1)
+	inject(x)
 	x.Reduce(part)
 	reduced := make([]float64, len(part.Kept))
 	for i, node := range part.Kept {

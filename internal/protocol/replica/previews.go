@@ -2,15 +2,19 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// previews are what a replica keeps of one interval's briefs, so that it can send the next one's lines
+// previews are what a replica keeps of one interval's briefs, so that it can send the next one's lines and parts
 // early if some region switches: see contingency/preview.go. The witnesses do that, since their lines are idle.
 type previews struct {
 	outlines []contingency.Outline // by index, or nil once they have been used
@@ -40,27 +44,63 @@ func (s *surveyor) sendPreviews() {
 	if turn == 0 || p.networks == nil {
 		return
 	}
-	sheets := make([][]contingency.Line, len(s.networks))
+	switched, skeleton := map[int]signed.Topology{}, s.skeleton
 	for index, e := range s.networks {
 		if was := p.networks[index]; e != nil && (was == nil || was.Lines != e.Lines) {
 			if t := it.reports.Newest(index).Topology(); t.Lines != nil {
-				sheets[index] = t.Sheet()
+				switched[index] = t
 			}
 		}
 	}
+	var readers []int
 	for index := turn - 1; index < len(p.outlines); index += witnesses {
-		m := &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: p.outlines[index].Preview(sheets)}
-		if s.networks[index] != nil && len(m.Preview.Excerpts) > 0 {
-			s.out.Post(it.agent(index), m)
-			s.previews.sentTo = append(s.previews.sentTo, it.agent(index))
+		if s.networks[index] != nil {
+			readers = append(readers, index)
 		}
 	}
+	if len(switched) == 0 {
+		return
+	}
+	s.out.start(Surveying, func() (func(), time.Duration) { // the first solve needs the same parts, and whichever is first makes them
+		made := make([]*contingency.Brief, len(readers))
+		_ = survive(func() { // that solve will meet the same fault, and report it
+			previewer := newPreviewer(skeleton, switched, it.roster.Settings.Market.Contingencies)
+			for i, index := range readers {
+				made[i] = previewer.Preview(p.outlines[index])
+			}
+		})
+		return func() {
+			for i, preview := range made {
+				if preview != nil && s.it == it && !s.hasFinalRound() {
+					s.out.Post(it.agent(readers[i]), &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: preview})
+					s.previews.sentTo = append(s.previews.sentTo, it.agent(readers[i]))
+				}
+			}
+		}, 0
+	})
+}
+
+// newPreviewer takes the topologies of the regions that have switched, by index.
+func newPreviewer(skeleton *message.Skeleton, switched map[int]signed.Topology, c grid.Contingencies) *contingency.Previewer {
+	regions, views := make([]contingency.Equivalent, len(skeleton.Equivalents)), make([]contingency.View, len(skeleton.Equivalents))
+	for index := range regions {
+		regions[index] = skeleton.Equivalents[index].ForScreening()
+	}
+	for index, t := range switched {
+		e := &t.Equivalent.Network
+		views[index].Sheet, views[index].Network = t.Sheet(), interior.NetworkOf(&model.Input{Region: e.Region, Equivalent: e, Wiring: t.Lines.Wiring})
+	}
+	return contingency.NewPreviewer(regions, views, c)
+}
+
+func (s *surveyor) hasFinalRound() bool {
+	return slices.ContainsFunc(s.it.roundStore.All(), func(rd *rounds.Round) bool { return rd.Header.Final })
 }
 
 // withdrawPreviews clears the agents' lines for a dispatch. A preview that has yet to arrive would only
 // halve the speed of the brief, which no time limit allows for. A forecast without one ends its sending.
 func (s *surveyor) withdrawPreviews() {
-	if len(s.previews.sentTo) == 0 || !slices.ContainsFunc(s.it.roundStore.All(), func(rd *rounds.Round) bool { return rd.Header.Final }) {
+	if len(s.previews.sentTo) == 0 || !s.hasFinalRound() {
 		return
 	}
 	for _, agent := range s.previews.sentTo {

@@ -182,7 +182,7 @@ func (s *Studied) insideUnder(c grid.Contingencies) *contingency.Inside {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := s.network; !s.inside.Under(c) {
-		s.inside = contingency.Unmeasured(n.Equivalent.ForScreening(), n.Lines, c, n)
+		s.inside = contingency.Unmeasured(n.Equivalent.ForScreening(), n.Lines, c, n).Reusing(s.sheet)
 	}
 	return s.inside
 }
