@@ -28,6 +28,12 @@ type BidSettings struct {
 	// control rooms need the pool's headroom as a warning of scarcity, and each 0 understates it. Turn it on if the
 	// figure is commercially sensitive. See journal/decisions/console.md.
 	PrivateHeadroom bool `json:"private_headroom,omitempty"`
+	// SharePlans puts the inputs that were given ahead into the pool's outlook. Otherwise the region's last bid stands for them.
+	//
+	// With it the outlook foretold every shortage of an evening, and without it none. It is off because it shows everyone the
+	// region's load, outages and unit commitment up to an hour early. Turn it on unless those must stay secret until their
+	// time. See journal/decisions/outlook-in-and-out.md.
+	SharePlans bool `json:"share_plans,omitempty"`
 	// InputBounds make an agent turn away inputs that its operator thinks implausible.
 	//
 	// They keep a mistyped load or offer from moving everyone's prices, a gain that was not measured. Each is off, at

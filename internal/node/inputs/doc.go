@@ -21,6 +21,7 @@
 //	lowered.go   old offers under a lower rating, and arrivals.go: equipment from another owner
 //	returns.go   equipment whose going was called off too late
 //	bid.go       what an interval opens with, and commitment.go: how the region is bound to that
+//	advisory.go  what it would open with, for the pool's outlook
 //	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas
 //	contest.go   an interval that an earlier run may have bid, in a pool on demand

@@ -1,0 +1,59 @@
+package inputs
+
+import (
+	"tieline.dev/tieline/internal/node/inputs/bids"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Advisory returns the region's data for an interval to come, as Open would if nothing more were given. It returns nil
+// if the region would sit out. It works on a copy of the store, so it fixes no bid and makes no later input late.
+//
+// Unless the operator shares its plans, the data are those of its last bid, which the replicas have seen already.
+// WaitForInputs does not count here: it guards against being moved on old inputs, and an outlook moves nothing.
+func (s *Store) Advisory(interval uint64) (data *grid.Region, dated uint64) {
+	v := s.view()
+	if v.state != current || !v.folder.known {
+		return nil, 0
+	}
+	offered, dated, known := v.advised(interval)
+	if !known {
+		return nil, 0
+	}
+	_, data, err := v.makeBid(interval, bids.Mark{}, v.base, offered)
+	if err != nil {
+		return nil, 0
+	}
+	return data, dated
+}
+
+// advised returns the inputs that stand for an interval in an outlook, and the interval that their loads date from.
+func (s *Store) advised(interval uint64) (offered grid.Inputs, dated uint64, known bool) {
+	last := s.lastBid()
+	planned := min(interval, s.lastOnPresentNetwork())
+	if s.settings.SharePlans && planned > last.Interval {
+		if awaited, _ := s.awaited(planned); len(awaited) > 0 {
+			return offered, 0, false
+		}
+		offered, dated = s.inForce(s.base, planned), s.dateOf(planned)
+		if planned == interval {
+			return offered, dated, true
+		}
+	} else if last.Interval != 0 && !last.Lost {
+		offered, dated = s.offeredIn(last.Interval, s.base), last.Dated
+	} else {
+		return offered, 0, false
+	}
+	offered.Telemetry, offered.Energy = nil, nil // these were measured as another interval opened
+	return offered, dated, true
+}
+
+// lastOnPresentNetwork is the last interval before an amendment changes the region's equipment. Later loads are for
+// other buses, and on the present ones they would not add up.
+func (s *Store) lastOnPresentNetwork() uint64 {
+	for _, t := range s.outlook.Coming {
+		if t.File != s.outlook.Present.File {
+			return t.From - 1
+		}
+	}
+	return grid.MaxID
+}
