@@ -11,9 +11,8 @@ import (
 // function, beside the party's loop, so none may touch what belongs to that loop.
 
 // advisoryInputs are the region's data for an advisory interval, or nil if it sits that out.
-func (n *agentNode) advisoryInputs(base pool.Base, interval uint64) (data *grid.Region, dated uint64) {
-	data, _ = n.inputs.Used(base.Interval)
-	return data, base.Interval
+func (n *agentNode) advisoryInputs(_ pool.Base, interval uint64) (data *grid.Region, dated uint64) {
+	return n.inputs.Advisory(interval)
 }
 
 // advised takes an advisory outcome, with the region's own part. advisory is the pool that it verifies under.

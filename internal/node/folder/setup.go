@@ -34,6 +34,12 @@ type BidSettings struct {
 	// region's load, outages and unit commitment up to an hour early. Turn it on unless those must stay secret until their
 	// time. See journal/decisions/outlook-in-and-out.md.
 	SharePlans bool `json:"share_plans,omitempty"`
+	// ShareOffers puts the region's exact prices into the pool's outlook. Otherwise each is rounded by up to 5%: see grid.Region.Coarse.
+	//
+	// If every region shares both, a forecast that comes true gives the very dispatch that later binds. It is off because one
+	// member can then draw out the others' offers by false forecasts, at no cost. Turn it on if the offers are no secret, as
+	// where they are regulated costs. See journal/decisions/outlook-in-and-out.md.
+	ShareOffers bool `json:"share_offers,omitempty"`
 	// InputBounds make an agent turn away inputs that its operator thinks implausible.
 	//
 	// They keep a mistyped load or offer from moving everyone's prices, a gain that was not measured. Each is off, at

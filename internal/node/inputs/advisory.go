@@ -9,6 +9,7 @@ import (
 // if the region would sit out. It works on a copy of the store, so it fixes no bid and makes no later input late.
 //
 // Unless the operator shares its plans, the data are those of its last bid, which the replicas have seen already.
+// Unless it shares its offers, their prices are coarse.
 // WaitForInputs does not count here: it guards against being moved on old inputs, and an outlook moves nothing.
 func (s *Store) Advisory(interval uint64) (data *grid.Region, dated uint64) {
 	v := s.view()
@@ -22,6 +23,9 @@ func (s *Store) Advisory(interval uint64) (data *grid.Region, dated uint64) {
 	_, data, err := v.makeBid(interval, bids.Mark{}, v.base, offered)
 	if err != nil {
 		return nil, 0
+	}
+	if !v.settings.ShareOffers {
+		data = data.Coarse(v.offerLimits())
 	}
 	return data, dated
 }

@@ -13,7 +13,7 @@ import (
 // withPlans has dispatched interval 1, and holds plans for the next three from both sources.
 func withPlans(t *testing.T, shares bool) *Agent {
 	a := New(t)
-	a.Obey(folder.BidSettings{SharePlans: shares})
+	a.Obey(folder.BidSettings{SharePlans: shares, ShareOffers: shares})
 	first := Load(1, 11)
 	first.Telemetry, first.Stores, first.Energy = []grid.Telemetry{{Gen: 1, MW: 40}}, []grid.StoreSetting{aStore}, aReading
 	a.Expect(a.Put(1, 0, first), nil)
@@ -43,6 +43,9 @@ func TestNoPlanIsAdvisedUnasked(t *testing.T) {
 	data, dated := a.Advisory(4)
 	if dated != 1 || data.Buses[0].LoadMW != 11 || data.Buses[1].LoadMW != 20 || !data.Lines[0].InService || data.Gens[0].MaxMW != 100 {
 		t.Errorf("it shows %+v, of interval %d", data, dated)
+	}
+	if data.Gens[0].C1 != 31.38 {
+		t.Errorf("an offer of $30 shows as %v", data.Gens[0].C1)
 	}
 	if data.Gens[0].TelemetryMW != nil || data.Stores[0].ReadingMWh != nil {
 		t.Error("interval 1's readings would pull the unit and its store back to where they were")
