@@ -46,6 +46,13 @@ func (l *Link) Commit(interval uint64) {
 	l.outbox.Commit(interval)
 }
 
+// DropAdvice is that of the link's outbox.
+func (l *Link) DropAdvice(interval uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.outbox.DropAdvice(interval)
+}
+
 func (l *Link) push(frame []byte, route outbox.Route) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

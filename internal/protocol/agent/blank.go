@@ -12,7 +12,9 @@ const blankKey = "blank"
 func blankMark(blank *bool) wire.Value { return pool.Fields(func(c *wire.Coder) { c.Bool(blank) }) }
 
 // MarkRestored is for a store that comes from a backup.
-func MarkRestored(stored map[string][]byte) { stored[blankKey] = wire.Encode(blankMark(new(true))) }
+func MarkRestored(stored map[string][]byte) { stored[blankKey] = encodeBlank(true) }
+
+func encodeBlank(blank bool) []byte { return wire.Encode(blankMark(&blank)) }
 
 // loadBlank is for New, once the vault is open and the decision loaded.
 func (a *Agent) loadBlank() {

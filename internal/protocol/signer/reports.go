@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"cmp"
+
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -34,7 +36,7 @@ type incarnation struct {
 // Open begins a new incarnation in the open interval, and signs rep as its opening report. It fills in
 // the fields that say whose report that is, and of which incarnation and round.
 func (a *Agent) Open(rep *signed.Report, out *machine.Output) error {
-	if err := a.Ready(); err != nil {
+	if err := cmp.Or(a.Ready(), a.mayShow(rep)); err != nil {
 		return err
 	}
 	a.incarnation = &incarnation{number: pool.RandomNumber(a.random), reports: map[pool.Hash]bool{}, nonces: map[pool.Hash]nonce{}}
@@ -76,7 +78,7 @@ func (a *Agent) Answer(rep *signed.Report) error {
 		return ErrUnasked
 	}
 	h := a.incarnation.owed
-	if err := a.Follows(h); err != nil {
+	if err := cmp.Or(a.Follows(h), a.mayShow(rep)); err != nil {
 		return err
 	}
 	a.incarnation.owed = nil

@@ -65,6 +65,9 @@ func (a *Agent) Seal(h *signed.Header, head *dispatch.Head) (musig.Share, error)
 	}
 	share, err := group.Sign(a.secret().Seal, secret, h.Nonces, h.Update[:])
 	a.sealed[h.Digest()] = err == nil
+	if err == nil {
+		a.gate.sealed = append(a.gate.sealed, h.Update)
+	}
 	return share, err
 }
 

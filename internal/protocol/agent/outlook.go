@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+// Outlook returns a second agent for the advisory intervals that are due after a step, or nil. It returns each only once.
+// inputs is as in Config. What the second asks to have stored is of no use afterwards.
+//
+// The second starts from this agent's dispatch, and as warm. They share only what nobody modifies. So it may have
+// its own goroutine, and nothing that it does or learns reaches this one.
+func (a *Agent) Outlook(inputs func(o signer.Outlook, interval uint64) (data *grid.Region, dated uint64)) (*Agent, signer.Outlook) {
+	s, terms := a.signer.Outlook(a.cfg.Random)
+	if s == nil {
+		return nil, terms
+	}
+	second, err := New(Config{
+		Signer: s, Random: a.cfg.Random, Shelf: a.cfg.Shelf, UplinkMbitS: a.cfg.UplinkMbitS, PrivateHeadroom: a.cfg.PrivateHeadroom,
+		VaultFiles: vault.NoFiles{}, Stored: notBlank(),
+		Inputs: func(interval uint64) (*grid.Region, uint64) {
+			if interval > terms.Last {
+				return nil, 0
+			}
+			return inputs(terms, interval)
+		},
+	})
+	if err != nil {
+		return nil, terms
+	}
+	second.decision, second.dossier.proofs, second.vault.writing = a.decision, a.dossier.proofs, true
+	second.turns.Follow(a.latest(), &second.out)
+	second.nextInterval()
+	a.region.sow(second.region)
+	return second, terms
+}
+
+// notBlank is the store of an agent that cannot have forgotten a vote.
+func notBlank() map[string][]byte { return map[string][]byte{blankKey: encodeBlank(false)} }
+
+// sow gives a new region what the replicas know this one to hold, and the point that its next interval would start from.
+func (r *ownRegion) sow(second *ownRegion) {
+	second.optimiser, second.topology, second.reader = r.optimiser.Offshoot(), r.topology, r.reader
+	second.survey.skeleton, second.survey.stored, second.survey.whole = r.survey.skeleton, r.survey.stored, r.survey.whole
+}

@@ -1,0 +1,90 @@
+package signer
+
+import (
+	"io"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// An outlook has signers of its own, which hold the same keys under another roster: see pool.Pool.Advisory. They keep
+// every rule of this package, but write nothing down. So a party must never have two for one outlook, and it has not:
+//
+//   - A signer hands out one for each dispatch, and only for a dispatch that cannot have been saved before it rejoined.
+//     An earlier run of the party therefore never saw that dispatch saved.
+//   - An agent's signer also must have sealed that dispatch. The nonce for that was only ever in the memory of
+//     one run of one copy, so this holds for a region with a standby too, and whoever lies.
+//
+// An outlook's signer signs only what names its roster, and never a report that discloses a region's data.
+
+// ErrAdvisory refuses what has no place in an outlook.
+const ErrAdvisory Refusal = "an outlook has no central solve, and no detours"
+
+// An Outlook is the terms of one.
+type Outlook struct {
+	Base pool.Base
+	Pool *pool.Pool // see pool.Pool.Advisory
+	Last uint64     // its last interval
+}
+
+// outlookGate holds what those rules need.
+type outlookGate struct {
+	// foundUpTo is the newest interval that may have been committed when the party rejoined.
+	foundUpTo uint64
+	open      bool        // the newest outcome may yet have an outlook
+	sealed    []pool.Hash // the dispatches of the open interval that an agent has sealed
+}
+
+// outlook returns the terms of the one that follows the newest outcome, and its signer's Config. It reports true at most once.
+func (s *Signer) outlook(random io.Reader) (Outlook, Config, bool) {
+	open, roster := s.gate.open, s.roster()
+	s.gate.open = false
+	if !open || !s.latest.Saved() || s.latest.Head.Roster != roster.Hash {
+		return Outlook{}, Config{}, false
+	}
+	o := Outlook{Base: pool.Base{Roster: roster.Hash, Interval: s.latest.Last(), Dispatch: s.latest.Digest()}}
+	o.Last = o.Base.Interval + uint64(roster.Settings.Outlook)
+	for o.Last > o.Base.Interval && s.pool.At(o.Last).Current() != roster { // an amendment is scheduled
+		o.Last--
+	}
+	var err error
+	o.Pool, err = s.pool.Advisory(o.Base)
+	return o, Config{ID: s.self.ID, Pool: o.Pool, Keys: s.keys, Random: random}, err == nil && o.Last > o.Base.Interval
+}
+
+// Outlook returns the agent's signer for the outlook that follows the newest outcome, or nil.
+func (a *Agent) Outlook(random io.Reader) (*Agent, Outlook) {
+	o, cfg, ok := a.outlook(random)
+	if !ok {
+		return nil, o
+	}
+	second, _ := NewAgent(cfg) // it has nothing to load
+	return second, o
+}
+
+// Outlook returns the replica's signer for the outlook that follows the newest outcome, or nil.
+func (r *Replica) Outlook(random io.Reader) (*Replica, Outlook) {
+	o, cfg, ok := r.outlook(random)
+	if !ok {
+		return nil, o
+	}
+	cfg.RetiredLinks = r.retiredLinks
+	second, _ := NewReplica(cfg) // it has nothing to load, and the same roster lists it
+	return second, o
+}
+
+// bindingSecret is secret, for a signature that names no roster. An outlook's signer gives none of those.
+func (s *Signer) bindingSecret() *pool.Secret {
+	if s.roster().IsAdvisory() {
+		return nil
+	}
+	return s.secret()
+}
+
+// mayShow returns nil unless a report would disclose the region's data in an outlook.
+func (a *Agent) mayShow(rep *signed.Report) error {
+	if a.roster().IsAdvisory() && rep.Values.Disclosure != nil {
+		return ErrAdvisory
+	}
+	return nil
+}
