@@ -1,10 +1,10 @@
 // Command leak measures what a pool's messages give away of the offers that are
 // never marginal. A marginal offer is in the published dispatch already.
 //
-//	go run ./bench/leak [-admm] [-window-cents N] WORKLOAD...
+//	go run ./bench/leak [-admm] [-window-cents N] [-outlook] WORKLOAD...
 //
 // It plays each workload's first ten intervals from a cold start, and prints a line of
-// JSON. See bench/README.md for the figures.
+// JSON. With -outlook it prints what one agent draws out by false forecasts. See bench/README.md for the figures.
 package main
 
 import (
@@ -20,6 +20,7 @@ import (
 	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -47,6 +48,7 @@ func main() {
 	// because pools bid by default. Give it after a change to ADMM's reports. See journal/decisions/privacy.md.
 	plain := flag.Bool("admm", false, "play ADMM rounds, with bids only at the end")
 	window := flag.Int("window-cents", 0, "how near its price an offer is bid; 0 is a pool's default")
+	outlook := flag.Bool("outlook", false, "follow each interval with an outlook, and attack those")
 	flag.Parse()
 	method := pool.Settings{WindowCents: *window}.Optimiser()
 	method.Bids = !*plain
@@ -55,12 +57,29 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
+		if *outlook {
+			printOutlooks(w, filepath.Base(path), *intervals, method)
+			continue
+		}
 		played, err := play(w, min(*intervals, w.Scenario.Intervals), method)
 		if err != nil {
 			log.Fatal(err)
 		}
 		t := measure(played)
 		t.Workload = filepath.Base(path)
+		if err := json.NewEncoder(os.Stdout).Encode(t); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func printOutlooks(w *workload.Workload, name string, intervals int, method model.Method) {
+	tallies, err := probeOutlooks(w, intervals, method)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for _, t := range tallies {
+		t.Workload = name
 		if err := json.NewEncoder(os.Stdout).Encode(t); err != nil {
 			log.Fatal(err)
 		}
