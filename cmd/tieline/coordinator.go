@@ -69,7 +69,7 @@ func servePublicAPI(replica *node.Replica, party *folder.Party, log *slog.Logger
 		return err
 	}
 	config := api.Config{
-		Replica: replica, ID: party.Config.Party.ID, Newest: replica.Newest,
+		Replica: replica, ID: party.Config.Party.ID, Newest: replica.Newest, Outlooks: replica.Outlooks(),
 		Tokens: tokens, PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log,
 	}
 	return replica.ServeAPI(api.New(config))

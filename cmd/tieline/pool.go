@@ -46,6 +46,7 @@ type settingsFlags struct {
 	period, deadline, patience     time.Duration
 	start, method                  string
 	maxAbsent, quorum, windowCents int
+	outlook                        int
 	vault                          pool.VaultSettings
 	offers                         grid.OfferLimits
 	beginTogether                  bool
@@ -63,6 +64,8 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
 	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 0.2% of the price, and a curve's next two pieces)")
+	// The comment on Outlook in pool.Settings says what it gains, why it is off and when to turn it on.
+	f.IntVar(&s.outlook, "outlook", 0, "after each dispatch, solve so many advisory `intervals`, up to 12, to show the coming prices and shortages (a new pool: 0)")
 	f.IntVar(&s.vault.Days, "vault-days", 0, "how long the replicas keep a region's inputs that are no longer in force (0: 30)")
 	f.IntVar(&s.vault.QuotaMiB, "vault-quota-mib", 0, "how much of each replica's disk one region's inputs may take, from 64 (0: 1024)")
 	f.Func("offer-cap", "the highest `price` in $/MWh that an agent takes in an offer, or none (a new pool: none)", priceOrNone(&s.offers.Cap))
@@ -114,6 +117,9 @@ func (s *settingsFlags) over(base pool.Settings, names *grid.Directory) (_ pool.
 	}
 	if s.flags.Changed("window-cents") {
 		base.WindowCents = s.windowCents
+	}
+	if s.flags.Changed("outlook") {
+		base.Outlook = s.outlook
 	}
 	if s.flags.Changed("vault-days") {
 		base.Vault.Days = s.vault.Days

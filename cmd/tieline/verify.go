@@ -24,6 +24,7 @@ import (
 
 func verifyCommand() *cobra.Command {
 	var flags readingFlags
+	var advisory bool
 	cmd := &cobra.Command{
 		Use:   "verify --pool pool.json FILE...",
 		Short: "Check dispatches, refusals, notices, proofs and exported inputs, offline",
@@ -32,6 +33,7 @@ FILE of - is standard input. Reformatting a file is harmless; changing, adding
 or repeating any value is not. The exit status is 1 unless every file is genuine.
 
 Give a file of 'tieline export inputs' together with the dispatch of its interval.
+An advisory dispatch is rejected unless you say --advisory.
 
 A notice verifies only until the replicas' keys change: the refusal that follows it
 is the lasting record. Before format 3 the replicas could sign a refusal alone. Unless
@@ -48,10 +50,12 @@ Once pool.json has the switch to format 5, that must list the accused's key as c
 			if err != nil {
 				return err
 			}
-			return verifyFiles(cmd, p, files, flags.json)
+			return verifyFiles(cmd, p, files, flags.json, advisory)
 		},
 	}
 	flags.addOffline(cmd.Flags())
+	// --advisory is off so that no script which acts on what verifies can be handed advice. See journal/decisions/outlook-in-and-out.md.
+	cmd.Flags().BoolVar(&advisory, "advisory", false, "check advisory dispatches of an outlook, and take nothing else")
 	return cmd
 }
 
@@ -84,12 +88,12 @@ func (v *verdict) reject(err error) {
 	v.say("REJECTED: %s", v.Error)
 }
 
-func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) error {
+func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON, advisory bool) error {
 	var verdicts []*verdict
 	var outcomes []*signed.Outcome
 	for _, file := range files {
 		v := &verdict{File: file, Genuine: true}
-		if err := v.check(p, cmd.InOrStdin()); err != nil {
+		if err := v.check(p, cmd.InOrStdin(), advisory); err != nil {
 			v.reject(err)
 		} else if v.outcome != nil {
 			outcomes = append(outcomes, v.outcome)
@@ -176,7 +180,7 @@ func (v *verdict) span() (first, last uint64) {
 	return 0, 0
 }
 
-func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
+func (v *verdict) check(p *pool.Pool, stdin io.Reader, advisory bool) (err error) {
 	var data []byte
 	if v.File == "-" {
 		data, err = io.ReadAll(stdin)
@@ -190,7 +194,12 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkWanted(v.Kind, advisory); err != nil {
+		return err
+	}
 	switch v.Kind {
+	case document.KindAdvisory:
+		return v.advice(p, data)
 	case document.KindProof:
 		return v.proof(p, data)
 	case document.KindInputs:

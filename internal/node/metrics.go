@@ -152,6 +152,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 			inForce = state.Decision.Dispatch().Head
 		}
 		s := n.collect(out, state.Committed, state.Notice, inForce)
+		n.collectOutlook(s, state.Committed)
 		s.flag("recovering", "1 from a start until the party has caught up.", !state.Rejoined)
 		s.flag("follows", "1 while the region's other copy speaks for it.", state.Follows)
 		s.flag("votes", "1 while this copy is caught up, linked and seated.", state.Ready())

@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/outlooks"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/node/volumes"
@@ -34,6 +35,7 @@ type Replica struct {
 	*host
 	ledger  *ledger.Ledger
 	vaults  *volumes.Files // they outlast a machine, whose last job may still be writing
+	advice  *outlooks.Shelf
 	metrics *replicaMetrics
 	lobby   *transport.Lobby
 	port    *gate.Port
@@ -114,6 +116,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
 	r.vaults = volumes.Open(r.data)
+	r.openOutlooks(open)
 	r.committed, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
 	if err := r.build(r.now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)

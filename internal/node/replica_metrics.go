@@ -62,6 +62,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 		}
 	}
 	s := r.collect(out, v.Committed, notice, inForce.head)
+	r.collectOutlook(s, v.Committed)
 	s.port("link", r.lobby.Figures())
 	s.port("uplink", r.uplink.Figures())
 	s.port("api", r.port.Figures())

@@ -124,6 +124,9 @@ func rulesOf(r *pool.Roster) string {
 	if r.Settings.MinRounds > 0 {
 		rules += fmt.Sprintf(", at least %d rounds", r.Settings.MinRounds)
 	}
+	if r.Settings.Outlook > 0 {
+		rules += ", an outlook of " + Plural(r.Settings.Outlook, "interval", "intervals")
+	}
 	if r.Settings.BeginTogether {
 		rules += ", nobody absent from the first dispatch"
 	}

@@ -62,6 +62,9 @@ type Config struct {
 	// Newest is optional. It has a record of the ledger in memory, or nil, so that those who wait for that need not have it read back.
 	Newest func() *machine.Record
 
+	// Outlooks is optional.
+	Outlooks Outlooks
+
 	Tokens     *rights.Tokens
 	PublicRead bool // anyone may read, from anywhere
 
@@ -114,6 +117,9 @@ func (s *Server) routes() []route {
 		{"GET /v1/regions/{region}/series", "from to bus", readers, false, s.series},
 		{streamPattern, "from view", readers, false, s.stream},
 		{"GET /v1/market/{table}", "from to view", readers, false, s.market},
+		{"GET /v1/outlook", "after regions", readers, false, s.outlook},
+		{"GET /v1/outlook/intervals/{n}", "after", readers, false, s.advisoryInterval},
+		{"GET /v1/outlook/market/{table}", "after view", readers, false, s.advisoryMarket},
 		{"GET /v1/statement", "from to region view", readers, false, s.statement},
 		{"GET /v1/proofs", "from to", readers, false, s.proofs},
 		{"GET /v1/proofs/{digest}", "from to", readers, false, s.proof},

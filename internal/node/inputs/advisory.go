@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs/bids"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -61,3 +62,6 @@ func (s *Store) lastOnPresentNetwork() uint64 {
 	}
 	return grid.MaxID
 }
+
+// Settings are those that the store goes by, which may be the vault's and not the folder's.
+func (s *Store) Settings() folder.BidSettings { return s.view().settings }

@@ -11,6 +11,7 @@
 //	notice.go    the intervals that can now only be refused
 //	records.go   older outcomes
 //	excerpts.go  one region's part of many outcomes
+//	outlooks.go  advisory dispatches
 //	proofs.go    the proofs that any replica holds
 //	snapshot.go  the running interval, which is only ever one replica's word
 //
@@ -72,6 +73,7 @@ type Mirror struct {
 	config Config
 
 	following sync.Mutex // held while amendments are taken over
+	advising  sync.Mutex // held while the newest advice is fetched
 
 	mu       sync.Mutex
 	pool     *pool.Pool

@@ -15,7 +15,7 @@ import (
 
 // Handler serves the API, and the pages that it is given, to readers on this machine.
 func (m *Mirror) Handler(pages http.Handler) http.Handler {
-	return readOnly(api.New(api.Config{Replica: m, Console: pages}))
+	return readOnly(api.New(api.Config{Replica: m, Outlooks: advisor{m}, Console: pages}))
 }
 
 // OnDemand is the handler of a mirror that is made at the first request, and then
@@ -33,7 +33,7 @@ func OnDemand(ctx context.Context, held func() *pool.Pool, config Config, pages 
 		config.Pool = held()
 		made, err := New(ctx, config)
 		if err == nil {
-			m, server = made, readOnly(api.New(api.Config{Replica: made, PublicRead: true, Console: pages}))
+			m, server = made, readOnly(api.New(api.Config{Replica: made, Outlooks: advisor{made}, PublicRead: true, Console: pages}))
 		}
 		return m, server, err
 	}}

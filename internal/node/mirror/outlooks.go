@@ -1,0 +1,62 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+
+	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/node/outlooks"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/tables"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// advisor is the mirror's api.Outlooks. It sums up only what it has verified.
+type advisor struct{ *Mirror }
+
+func (m advisor) Coming(uint64) ([]*tables.Forecast, error) {
+	m.advising.Lock() // so that many screens cost the line one copy
+	defer m.advising.Unlock()
+	list, err := ask(m.Mirror, (*client.Client).Outlook)
+	return forecastsOf(list), err
+}
+
+func (m advisor) After(interval uint64) ([]*tables.Forecast, error) {
+	list, err := ask(m.Mirror, func(c *client.Client, ctx context.Context) ([]*client.Advice, error) {
+		return c.OutlookAfter(ctx, interval)
+	})
+	return forecastsOf(list), err
+}
+
+func (m advisor) Get(k outlooks.Key) (*signed.Advice, error) {
+	found, err := ask(m.Mirror, func(c *client.Client, ctx context.Context) (*client.Advice, error) {
+		return c.Advice(ctx, k.After, k.Interval)
+	})
+	if errors.Is(err, client.ErrUnknown) {
+		return nil, outlooks.ErrNotKept
+	} else if err != nil {
+		return nil, err
+	}
+	a := new(signed.Advice)
+	return a, wire.Decode(found.Encoding(), a)
+}
+
+// ask puts a question to the replicas once the line is free.
+func ask[T any](m *Mirror, question func(*client.Client, context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, readTimeout)
+	defer cancel()
+	m.yield(ctx)
+	c := m.currentClient()
+	answer, err := question(c, ctx)
+	if err == nil {
+		err = m.follow(c)
+	}
+	return answer, err
+}
+
+func forecastsOf(list []*client.Advice) (all []*tables.Forecast) {
+	for _, a := range list {
+		all = append(all, &a.Forecast)
+	}
+	return all
+}
