@@ -9,6 +9,7 @@ import { history } from './pages/history.js';
 import { incident, incidents } from './pages/incident.js';
 import { interval } from './pages/interval.js';
 import { intervals } from './pages/intervals.js';
+import { forewarning, outlook } from './pages/outlook.js';
 import { overview } from './pages/overview.js';
 import { region } from './pages/region.js';
 import { known, trust, verified, watch } from './watch.js';
@@ -20,6 +21,7 @@ const routes = [
   [/^#\/incidents\/([0-9a-f]{64})(?:\?in=([1-9]\d{0,14}))?$/, 'incidents', incident],
   [/^#\/incidents$/, 'incidents', incidents],
   [/^#\/history(?:\?(.*))?$/, 'history', history],
+  [/^#\/outlook$/, 'outlook', outlook],
   ownRegion && [/^#\/region$/, 'region', region],
   [/^/, '', overview],
 ].filter(Boolean);
@@ -54,10 +56,11 @@ function refresh() {
   document.body.dataset.verified = Boolean(verified());
   document.title = `${alarming() || unacknowledged().length > 0 ? '(!) ' : ''}${status ? `${status.pool} · ` : ''}Tieline`;
   show('pool', status && [foreign(status.pool), h('code', { title: `The pool's fingerprint: ${status.fingerprint}` }, status.fingerprint.slice(0, 8))]);
-  show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), link('history', 'History'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
+  show('nav', ownRegion && link('region', 'My region'), link('', 'Overview'), known.roster?.settings.outlook > 0 && link('outlook', 'Outlook'), link('history', 'History'), link('intervals', 'Intervals'), link('incidents', 'Incidents', proofs?.length > 0 && h('span.count', proofs.length)));
   show('source', origin(), tag(...trustTags[trust()]), h('time', clock(now())), utcClock(now()));
   show('banner', banner());
   show('alarms', alarms());
+  show('forewarning', forewarning());
   show('caveat', caveat());
   page.refresh();
 }

@@ -20,6 +20,7 @@ export const known = {
   pending: undefined, // the summary of later ones, which a notice refuses while the agents are away
   market: undefined, // /v1/intervals/{n}/regions for the dispatch in force
   proofs: undefined,
+  outlook: undefined, // the newest advice for each interval to come
 };
 
 // verified is what a verified console has seen of the replicas. A replica's own page has none.
@@ -92,6 +93,15 @@ async function readProofs() {
   proofsAsOf = news;
 }
 
+// coming leaves out the advice for intervals that have since had their outcome, even if it cannot be read again.
+export const coming = () => (known.outlook ?? []).filter((f) => f.interval > newest());
+
+async function readOutlook() {
+  if (!known.roster?.settings.outlook) return;
+  known.outlook = (await get('v1/outlook')).advisory;
+  await sleep(ledgerMs);
+}
+
 const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 const refresh = () => dispatchEvent(new Event('refresh'));
 
@@ -130,6 +140,7 @@ async function followBehind(read) {
 export function watch() {
   followBehind(readOlder);
   followBehind(readProofs);
+  followBehind(readOutlook);
   followStatus();
   followLedger();
 }
