@@ -128,6 +128,7 @@ func (c *cluster) found(name string, regions []*grid.Region, settings pool.Setti
 		Name:     name, Regions: regions, Replicas: replicas, Settings: settings, ReplicaMbitS: c.scenario.Network.ReplicaMbitS, AgentMbitS: agentMbitS,
 		Addresses: func(n int) (listen, public, api string) { return config.Backends[n-1], config.Fronts[n-1], apis[n-1] },
 		AgentAPI:  func(region int) string { return apis[replicas+groupOf[region]] }, StandbyAPI: standbyAPI,
+		BidSettings: folder.BidSettings{SharePlans: settings.Outlook > 0, ShareOffers: settings.Outlook > 0},
 	})
 	if err != nil {
 		return config, err

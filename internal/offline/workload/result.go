@@ -59,6 +59,16 @@ type IntervalReport struct {
 	// Absent lists the regions that the saved dispatch does not cover.
 	Absent  []int        `json:"absent"`
 	Accused []Accusation `json:"accused"`
+	// Outlook is nil unless the pool asks for one, and the interval was saved.
+	Outlook *OutlookReport `json:"outlook,omitempty"`
+}
+
+// An OutlookReport is what became of the advisory intervals after a dispatch.
+type OutlookReport struct {
+	// Seconds has an entry for each that was solved. They run from when a client had read the dispatch until it had read that one.
+	Seconds []float64 `json:"seconds"`
+	Bytes   int64     `json:"bytes"`
+	Absent  []int     `json:"absent"` // from the last
 }
 
 // An Accusation names a party against whom there is proof.
@@ -70,7 +80,7 @@ type Accusation struct {
 	Proof         string `json:"proof"` // as WriteProof returned it
 }
 
-const reportFile, poolFile, dispatchesDir, proofsDir = "report.json", "pool.json", "dispatches", "proofs"
+const reportFile, poolFile, dispatchesDir, proofsDir, outlooksDir = "report.json", "pool.json", "dispatches", "proofs", "outlooks"
 
 // A ResultFolder is a result folder being written. It is complete after each
 // call of Record, so a run that is cut short still leaves its results.
@@ -90,7 +100,7 @@ func NewResultFolder(dir string) (*ResultFolder, error) {
 	if err := os.MkdirAll(filepath.Join(dir, dispatchesDir), 0o777); err != nil {
 		return nil, err
 	}
-	for _, sub := range []string{dispatchesDir, proofsDir} {
+	for _, sub := range []string{dispatchesDir, proofsDir, outlooksDir} {
 		entries, _ := os.ReadDir(filepath.Join(dir, sub)) // there may be no proofs folder
 		for _, e := range entries {
 			if !numberedFile.MatchString(e.Name()) {
@@ -142,6 +152,14 @@ func (f *ResultFolder) Revise(change func(*Report)) error {
 // WriteDispatch stores a saved interval's JSON, byte for byte.
 func (f *ResultFolder) WriteDispatch(interval int, data []byte) error {
 	return csvfile.ReplaceFile(filepath.Join(f.dir, dispatchesDir, fmt.Sprintf("%d.json", interval)), data)
+}
+
+// WriteAdvice stores the JSON of an advisory dispatch, from the outlook after some interval.
+func (f *ResultFolder) WriteAdvice(after, interval int, data []byte) error {
+	if err := os.MkdirAll(filepath.Join(f.dir, outlooksDir), 0o777); err != nil {
+		return err
+	}
+	return csvfile.ReplaceFile(filepath.Join(f.dir, outlooksDir, fmt.Sprintf("%d-%d.json", after, interval)), data)
 }
 
 // WritePool stores pool.json.

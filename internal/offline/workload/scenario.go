@@ -20,6 +20,9 @@ type Scenario struct {
 	Seed             int64   `json:"seed"`
 	// PeriodS, unless it is 0, has the pool's own clocks open the intervals, as in production.
 	PeriodS float64 `json:"period_s,omitempty"`
+	// Outlook is the pool setting of that name, which needs a period. Every region then shares its plans and its offers,
+	// and is given its inputs so many intervals ahead.
+	Outlook int `json:"outlook,omitempty"`
 	// MinRounds keeps the optimisation going even after it has converged.
 	//
 	// The comments in pool.Settings say what this and Method gain, why they are off and when to turn them on.

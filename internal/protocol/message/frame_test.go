@@ -35,7 +35,8 @@ var realFrames = sync.OnceValues(func() (p *pool.Pool, frames [][]byte) {
 		longest := slices.MaxFunc(all, func(a, b []byte) int { return len(a) - len(b) })
 		frames = append(frames, all[0], all[len(all)/2], all[len(all)-1], longest)
 	}
-	// No script begins in a past format, or has a region with a large equivalent.
+	frames = append(frames, message.Encode(&message.Advisory{After: 1, Frame: frames[0]}))
+	// No script has an outlook, begins in a past format, or has a region with a large equivalent.
 	return p, append(frames, message.Encode(&message.PastStandIn{Encoding: []byte{1, 2}}), message.Encode(&message.Switching{Packed: []byte{1, 2}}))
 })
 

@@ -74,7 +74,7 @@ func TestAnOutlookFollowsOnlyADispatchAndEndsBeforeAnAmendment(t *testing.T) {
 	for first, last := range map[uint64]uint64{2: 0, 3: 2, 9: 4} {
 		p := withOutlook()
 		saved := p.Save()
-		p.Schedule(first)
+		p.Schedule(p.Pool.Current().Settings, first)
 		b := readyIn(t, p)
 		b.r.Advance(saved)
 		if second, terms := b.r.Outlook(rand.Reader); (second != nil) != (last != 0) || second != nil && terms.Last != last {
