@@ -69,7 +69,7 @@ def encode_settings(s):
     market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
     return (uint(*(s.get(k, 0) for k in numbers), s.get("begin_together", False) + 2 * bool(vault), *vault)
             + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0)) + encode_reserves(s.get("market", {}))
-            + struct.pack(">5d", *market) + encode_security(s.get("market", {}), s.get("offers")))
+            + struct.pack(">5d", *market) + encode_security(s.get("market", {}), s.get("offers"), s.get("outlook", 0)))
 
 
 def encode_reserves(market: Json) -> bytes:
@@ -129,14 +129,15 @@ def regional(d: Json) -> Json:
     return {**d, "violations": [v for v in d["violations"] if v["kind"] != "shortfall"]}
 
 
-def encode_security(market, offers):
+def encode_security(market: Json, offers: Json | None, outlook: int) -> bytes:
     contingencies = market.get("contingencies", [])
     everything = contingencies == "all"
     limits = b"".join(uint(1) + struct.pack(">d", offers[k]) if k in offers else uint(0) for k in ("floor", "cap") if offers)
     named = market.get("named_contingencies")
     several = listed(named, lambda n: sized(n["name"].encode()) + listed(n.get("branches", [])) + listed(n.get("gens", []))) if named else b""
     loss_cap = doubles(market["loss_price_cap"]) if market.get("loss_price_cap") else b""
-    return (uint(everything + 2 * bool(offers) + 4 * bool(named) + 8 * bool(loss_cap)) + loss_cap + limits + several
+    return (uint(everything + 2 * bool(offers) + 4 * bool(named) + 8 * bool(loss_cap) + 16 * bool(outlook))
+            + (uint(outlook) if outlook else b"") + loss_cap + limits + several
             + listed([] if everything else contingencies)
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 

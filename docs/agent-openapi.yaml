@@ -179,6 +179,34 @@ paths:
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
 
+  /v1/regions/{region}/outlook:
+    get:
+      operationId: getOutlook
+      summary: What is expected of the region in the intervals to come
+      description: |
+        **These are not set points:** see `docs/outlook.md`. Each interval that has no outcome yet has the newest advice that
+        this agent has taken part in since it started. A standby that follows has none.
+      parameters: [{$ref: "#/components/parameters/region"}]
+      responses:
+        "200":
+          description: The list is in the order of the intervals, and may be short or empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [region, committed, asked, shares_plans, shares_offers, advisory]
+                properties:
+                  region: {type: integer}
+                  committed: {type: integer, description: The newest interval that has its outcome here.}
+                  asked: {type: integer, description: How many advisory intervals the pool asks for. It is 0 if the pool has no outlook.}
+                  shares_plans: {type: boolean}
+                  shares_offers: {type: boolean}
+                  advisory: {type: array, maxItems: 12, items: {$ref: "#/components/schemas/Advice"}}
+        "400": {$ref: "#/components/responses/Query"}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+
   /v1/regions/{region}/exports/{interval}:
     get:
       operationId: exportInputs
@@ -599,6 +627,40 @@ components:
             under this region. Read the dispatch from a replica for the overloads of its other ties and interfaces.
         penalty: {type: number, description: "Of the violations that are listed under this region, in $/h."}
 
+    Advice:
+      type: object
+      additionalProperties: false
+      required: [after, interval, opens_ms, digest, absent, inputs, load_mw, shortage_mw, surplus_mw, overload_mw, headroom_mw, units, violations]
+      properties:
+        after: {type: integer, description: The binding interval that its outlook follows.}
+        interval: {type: integer}
+        opens_ms: {type: integer, description: When that will open.}
+        digest: {$ref: "#/components/schemas/Hash"}
+        absent: {type: boolean, description: "The region was left out, and held where it was."}
+        inputs: {type: integer, description: The interval that its loads date from.}
+        load_mw: {type: number}
+        shortage_mw: {type: number}
+        surplus_mw: {type: number}
+        overload_mw: {type: number}
+        headroom_mw: {type: number}
+        min_lmp: {type: number}
+        mean_lmp: {type: number}
+        max_lmp: {type: number}
+        units:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, advised_mw]
+            properties: {gen: {type: integer}, name: {type: string}, advised_mw: {type: number}, advised_mwh: {type: number, description: A store's energy as the interval opens.}}
+        prices:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [bus, advised_lmp]
+            properties: {bus: {type: integer}, name: {type: string}, advised_lmp: {type: number}}
+        violations: {type: array, description: "As in `InForce`, but only those that are listed under this region.", items: {type: object}}
     Totals:
       type: object
       description: The region's sums, as in the public API.

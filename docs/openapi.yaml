@@ -321,10 +321,77 @@ paths:
         Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
         `Branches Watched` and `Inputs Commitment`, which are empty before format 3, `Unguarded`, `Reserve Settlement` and `Adder Cost`.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements, losses, stores]}}
+        - &table {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements, losses, stores]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
-        - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
+        - &spreadsheet {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
+      responses:
+        "200": {description: "The table. If it cannot be finished, the connection is broken.", content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/outlook:
+    get:
+      operationId: getOutlook
+      summary: The prices and shortages that are expected in the intervals to come, unsigned
+      description: |
+        Nothing here binds anyone: see `docs/outlook.md`. Without `after`, each interval that has no outcome at this replica
+        has its newest advice. So while an outlook is being solved, the later entries are from the one before.
+        A pool that has never asked for an outlook answers 404, with the code `no_outlook`.
+      parameters:
+        - {$ref: "#/components/parameters/after"}
+        - {name: regions, in: query, schema: {type: boolean}, description: "Also give each region's figures, under its name."}
+      responses:
+        "200":
+          description: The list is in the order of the intervals, and may be short or empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [committed, asked, advisory]
+                properties:
+                  committed: {type: integer, description: The newest interval that has its outcome at this replica.}
+                  asked: {type: integer, description: How many advisory intervals the pool asks for.}
+                  advisory: {type: array, maxItems: 12, items: {$ref: "#/components/schemas/Forecast"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/outlook/intervals/{n}:
+    get:
+      operationId: getAdvice
+      summary: One advisory dispatch, with its signatures
+      description: >-
+        `tieline verify --advisory` checks the body as it is. With `Accept: application/octet-stream`, it is the
+        `Advice` of `docs/formats.md`. Without `after` it is the newest advice, and the interval must be one to come.
+      parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/after"}]
+      responses:
+        "200":
+          description: It is no dispatch, and has no set points.
+          content:
+            application/octet-stream: {}
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [kind, base, figures]
+                properties:
+                  kind: {type: string, enum: [advisory]}
+                  base:
+                    type: object
+                    description: The saved dispatch that the outlook follows.
+                    additionalProperties: false
+                    required: [roster, interval, dispatch]
+                    properties: {roster: {$ref: "#/components/schemas/Hash"}, interval: {$ref: "#/components/schemas/Interval"}, dispatch: {$ref: "#/components/schemas/Hash"}}
+                  figures: {type: object, description: "The fields of a `Dispatch`, but its `kind` is `advisory`, and `opened_ms` is when it was solved."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/outlook/market/{table}:
+    get:
+      operationId: getAdvisoryMarketData
+      summary: The outlook as CSV, unsigned
+      description: >-
+        The tables of `/v1/market/{table}`, for the advisory dispatches that `/v1/outlook` lists. `State` is `advisory`,
+        `Market` is `ADVISORY_5_MIN`, and one more column, `Advised After`, has the interval that each row's outlook follows.
+      parameters: [*table, {$ref: "#/components/parameters/after"}, *spreadsheet]
       responses:
         "200": {description: "The table. If it cannot be finished, the connection is broken.", content: {text/csv: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -536,6 +603,7 @@ components:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     from: {name: from, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The first interval, or when it opens."}
     to: {name: to, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The last interval, or when it ends. The default is the newest."}
+    after: {name: after, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The outlook that followed this interval. A replica keeps those of the last day."}
     wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be saved or refused."}
 
   responses:
@@ -545,6 +613,41 @@ components:
 
   schemas:
     IntervalOrTime: {type: string, description: "An interval's number, or a time such as 2027-03-01T00:00:00-05:00. In a query, write + as %2B."}
+    Forecast:
+      type: object
+      additionalProperties: false
+      required: [after, interval, opens_ms, digest, absent, unplanned, load_mw, shortage_mw, surplus_mw, overload_mw, headroom_mw, scarcity]
+      properties:
+        after: {$ref: "#/components/schemas/Interval"}
+        interval: {$ref: "#/components/schemas/Interval"}
+        opens_ms: {type: integer, description: When the interval will open.}
+        digest: {$ref: "#/components/schemas/Hash"}
+        absent: {$ref: "#/components/schemas/Regions"}
+        unplanned: {type: array, items: {type: integer}, description: "The regions that took part on older loads, since they gave none for this interval or do not share them."}
+        <<: &expected
+          load_mw: {type: number}
+          shortage_mw: {type: number}
+          surplus_mw: {type: number}
+          overload_mw: {type: number}
+          headroom_mw: {type: number}
+          min_lmp: {type: number}
+          mean_lmp: {type: number}
+          max_lmp: {type: number}
+        scarcity:
+          type: array
+          description: The violations, summed by kind, region and price, the largest first. A shortfall of reserve is under region 0.
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, region, count, mw, price]
+            properties: {kind: {type: string}, region: {type: integer}, count: {type: integer}, mw: {type: number}, price: {type: number}}
+        regions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, inputs, load_mw, shortage_mw]
+            properties: {region: {type: integer}, name: {type: string}, inputs: {type: integer, description: The interval that its loads date from.}, <<: *expected}
     Statement:
       type: object
       additionalProperties: false
@@ -607,8 +710,8 @@ components:
       properties:
         code:
           type: string
-          enum: [bad_request, unauthorized, not_found, unknown, rejected, recovering, no_majority, not_spread, unavailable]
-          description: "`unknown` is an interval that is not committed yet. The last four come with 503: ask another replica."
+          enum: [bad_request, unauthorized, not_found, no_outlook, unknown, rejected, recovering, no_majority, not_spread, unavailable]
+          description: "`unknown` is an interval that is not committed yet, or advice that the replica lacks. The last four come with 503: ask another replica."
         error: {type: string}
 
     Interval: {type: integer, minimum: 1}

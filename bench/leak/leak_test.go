@@ -42,3 +42,18 @@ func TestTheDefaultWindowShowsUnderATenthOfIdleOffers(t *testing.T) {
 		t.Errorf("the attack guesses %d of %d offers", found.Attacked, found.Held)
 	}
 }
+
+func TestAFalseForecastDrawsOutOnlyTheOffersThatAreShared(t *testing.T) {
+	w, err := synth.Generate(synth.Options{Seed: 1, Buses: 300, Regions: 5, Intervals: 14})
+	if err != nil {
+		t.Fatal(err)
+	}
+	found, err := probeOutlooks(w, 2, pool.Settings{}.Optimiser())
+	if err != nil {
+		t.Fatal(err)
+	}
+	honest, exact, coarse := found[0], found[2], found[3]
+	if honest.Drawn > 0 || exact.Drawn < exact.Held/5 || coarse.Drawn > exact.Drawn/3 || coarse.Solved != exact.Solved {
+		t.Errorf("%+v", found)
+	}
+}

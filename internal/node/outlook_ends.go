@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/outlooks"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -50,29 +51,30 @@ func (r *Replica) advised(base pool.Base, _ *pool.Pool, o *signed.Outcome) {
 	}
 }
 
-// collectOutlook writes the pool's figures, if it asks for an outlook.
+// collectOutlook writes the pool's figures.
 func (r *Replica) collectOutlook(s scrape, committed uint64) {
-	if asked := r.Pool().Current().Settings.Outlook; asked > 0 {
-		coming, _ := r.advice.Coming(committed) // a folder that cannot be read shows as an outlook of no intervals
-		s.outlook(asked, committed, coming)
+	var coming []*tables.Forecast
+	if r.Pool().HasHadOutlook() {
+		coming, _ = r.advice.Coming(committed) // a folder that cannot be read shows as an outlook of no intervals
 	}
+	s.outlook(r.Pool().Current().Settings.Outlook, committed, coming, map[scarce]float64{})
 }
 
-// collectOutlook writes the region's own, if the pool asks for an outlook.
+// collectOutlook writes the region's own. It has its shortage even if that is 0, so that its operator can draw it.
 func (n *agentNode) collectOutlook(s scrape, committed uint64) {
-	if asked := n.pool.Load().Current().Settings.Outlook; asked > 0 {
-		s.outlook(asked, committed, n.ownAdvice.Coming(committed))
-	}
+	usual := map[scarce]float64{{n.self.ID, dispatch.Shortage}: 0}
+	s.outlook(n.pool.Load().Current().Settings.Outlook, committed, n.ownAdvice.Coming(committed), usual)
 }
 
-func (s scrape) outlook(asked int, committed uint64, coming []*tables.Forecast) {
+type scarce struct {
+	region int
+	kind   string
+}
+
+func (s scrape) outlook(asked int, committed uint64, coming []*tables.Forecast, worstMW map[scarce]float64) {
 	s.gauge("outlook_asked_intervals", "How many advisory intervals the pool asks for.", float64(asked))
 	s.gauge("outlook_intervals", "How many intervals to come have an advisory dispatch here.", float64(len(coming)))
-	type scarce struct {
-		region int
-		kind   string
-	}
-	worstMW, warned := map[scarce]float64{}, false
+	warned := false
 	for _, f := range coming {
 		ahead := strconv.FormatUint(f.Interval-committed, 10)
 		s.gauge("outlook_load_mw", "The load that is expected so many intervals after the newest outcome.", f.LoadMW, "ahead", ahead)

@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/outlooks"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -25,6 +26,9 @@ type Replica struct {
 	mu      sync.Mutex
 	state   State
 	changed chan struct{}
+
+	shelved  sync.Once
+	outlooks *outlooks.Shelf
 }
 
 // A State is what a Replica shows.

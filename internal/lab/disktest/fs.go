@@ -4,19 +4,21 @@ package disktest
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 
 	"tieline.dev/tieline/internal/node/disk"
 )
 
 // The errors that faults cause.
 var (
-	ErrFull   = errors.New("no space left on the simulated disk")
+	ErrFull   = fmt.Errorf("no space left on the simulated disk: %w", syscall.ENOSPC)
 	ErrFailed = errors.New("the simulated disk failed")
 )
 

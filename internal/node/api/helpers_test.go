@@ -111,7 +111,7 @@ func decode[T any](data []byte) (v T) {
 // staged serves what p has signed so far.
 func staged(t *testing.T, p *pooltest.Pool) (*apitest.Replica, *Server, *caller) {
 	replica := apitest.NewReplica(p)
-	s := New(Config{Replica: replica, ID: 1, Tokens: rights.NewTokens(rights.Grants{"own": rights.Administer})})
+	s := New(Config{Replica: replica, Outlooks: replica.Outlooks(), ID: 1, Tokens: rights.NewTokens(rights.Grants{"own": rights.Administer})})
 	fakeclock.Require(t)
 	n := testnet.New(t)
 	return replica, s, &caller{t: t, network: n, url: n.Serve(s), passed: map[string]bool{}}

@@ -169,6 +169,8 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 
 		// Nobody lies here; another test holds the routes of a proof to the file.
 		c.passed["getProof"], c.passed["getContrast"], c.passed["getRecipients"] = true, true, true
+		// A pool on demand has no outlook; another test holds those routes to the file too.
+		c.passed["getOutlook"], c.passed["getAdvice"], c.passed["getAdvisoryMarketData"] = true, true, true
 		sameOperations(t, c.passed)
 
 		c.get("/v1/intervals/3")

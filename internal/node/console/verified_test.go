@@ -22,7 +22,7 @@ import (
 )
 
 func replicaAPI(id int, r *apitest.Replica) http.Handler {
-	return api.New(api.Config{Replica: r, ID: id, Console: Handler()})
+	return api.New(api.Config{Replica: r, Outlooks: r.Outlooks(), ID: id, Console: Handler()})
 }
 
 // serveMirror is 'tieline console'.
