@@ -43,10 +43,14 @@ func outlookPool(t *testing.T, intervals int) *testPool {
 	return p
 }
 
-// plans are the inputs that can be given ahead. The loads fall so fast that some units reach their ramp limits.
+// plans are the inputs that can be given ahead. The loads fall faster than some units can follow.
 func (p *testPool) plans(region, interval int) grid.Inputs {
 	inputs := p.workload.Inputs(region, interval)
 	inputs.Telemetry, inputs.Loads = nil, nil
+	inputs.Ramps = slices.Clone(inputs.Ramps)
+	for i := range inputs.Ramps {
+		inputs.Ramps[i].Down /= 3
+	}
 	for _, b := range p.workload.Base()[region-1].Buses {
 		inputs.Loads = append(inputs.Loads, grid.Load{Bus: b.ID, MW: b.LoadMW * (1.1 - 0.1*float64(interval))})
 	}
@@ -84,19 +88,33 @@ const sameFigures = 1e-4
 func TestAdviceOnInputsThatComeTrueIsTheLaterDispatch(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		p := outlookPool(t, outlookIntervals)
-		first := p.await(1)
+		before, ramped := p.await(1), false
 		for n := 2; n <= outlookPlayed; n++ {
 			binding := p.await(n)
-			if furthestApart(first, binding) < 1 {
-				t.Fatal("the workload stands still")
-			}
+			ramped = ramped || p.meetsARampLimit(before, binding)
+			before = binding
 			for after := max(n-outlookIntervals, 1); after < n; after++ {
 				if apart := furthestApart(p.advice(1, uint64(after), uint64(n)), binding); apart > sameFigures {
 					t.Errorf("the advice after %d is %g from the dispatch of interval %d", after, apart, n)
 				}
 			}
 		}
+		if !ramped {
+			t.Error("no dispatch has depended on the one before")
+		}
 	})
+}
+
+func (p *testPool) meetsARampLimit(before, after *signed.Outcome) bool {
+	for i, part := range after.Parts {
+		from, to := before.Parts[i].SetPointsMW(), part.SetPointsMW()
+		for _, r := range p.plans(part.Region, int(part.Covered)).Ramps {
+			if math.Abs(from[r.Gen]-to[r.Gen]-r.Down*p.workload.Market.RampMinutes) < sameFigures {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // midOutlook waits until the first advisory interval after a dispatch has its outcome, and returns that.

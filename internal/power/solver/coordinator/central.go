@@ -19,7 +19,7 @@ func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
 // region that stands in the way, if there is one.
 func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 	c, u, err := s.tryWhole(m, true)
-	if _, unfit := errors.AsType[*Unfit](err); !unfit && anyGivesWay(m) && (err != nil || callsForCuts(m, u) && c.violates(u)) {
+	if _, unfit := errors.AsType[*Unfit](err); !unfit && anyGivesWay(m) && (err != nil || s.callsForCuts(m, u) && c.violates(u)) {
 		cuttable := m
 		if err == nil {
 			cuttable = withSignedWhole(m)

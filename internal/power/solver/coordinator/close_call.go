@@ -73,7 +73,7 @@ func (s *Solver) closePairs(m *market.Problem, screened []contingency.Finding, m
 // whether a limit that has no price is within a margin of being full, or those that have one depend on one another.
 // What it finds does not depend on the pairs that any replica holds.
 func (s *Solver) closeCall(m *market.Problem, u *model.Update, pairs []closePair, marginMW float64) bool {
-	if m.Factorise() != nil {
+	if s.advisory || m.Factorise() != nil {
 		return false
 	}
 	sums, priced := pricedLimits(u)

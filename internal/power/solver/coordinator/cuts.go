@@ -133,14 +133,14 @@ func (g *cutGroup) mayPay(prices []float64) bool {
 
 // callsForCuts reports whether an update that fits has some price as high as a penalty's, and a cut would pay at its prices.
 // It depends only on signed figures, so all replicas decide alike.
-func callsForCuts(m *market.Problem, u *model.Update) bool {
+func (s *Solver) callsForCuts(m *market.Problem, u *model.Update) bool {
 	const nearly = 0.99 // flat offers are tilted
 	least := leastPenalty(m.Penalties)
 	strained := func(s model.Slice) bool {
 		return !dense.Within(nearly*least, s.Prices...) || len(s.Curtail) > 0 ||
 			slices.ContainsFunc(s.Sums, func(sum model.PricedSum) bool { return sum.Shadow > nearly*least })
 	}
-	if !anyGivesWay(m) || !slices.ContainsFunc(u.Slices, strained) {
+	if s.advisory || !anyGivesWay(m) || !slices.ContainsFunc(u.Slices, strained) {
 		return false
 	}
 	return slices.ContainsFunc(cutGroups(m), func(g *cutGroup) bool {
@@ -157,9 +157,9 @@ func callsForCuts(m *market.Problem, u *model.Update) bool {
 }
 
 // endsInCuts reports whether a market's inputs are answers that would end the interval, but that their round calls for cuts.
-func endsInCuts(m *market.Problem) bool {
+func (s *Solver) endsInCuts(m *market.Problem) bool {
 	u := closedOn(m)
-	return u != nil && !u.Slices[0].Disclose && !m.Early() && callsForCuts(m, u)
+	return u != nil && !u.Slices[0].Disclose && !m.Early() && s.callsForCuts(m, u)
 }
 
 // violates reports whether a schedule has an overload, a shortage or a surplus.

@@ -145,3 +145,19 @@ func TestMalformedCutsAndGuessesAreRefused(t *testing.T) {
 		t.Error("an audit does not notice other cuts than the stand-in's")
 	}
 }
+
+func TestAnOutlookHasNoAbsentRegionGiveWay(t *testing.T) {
+	m, requests := grid.DefaultMarket(), 0
+	playWithCuts(t, m, func(round int, in []model.Input, u *model.Update) {
+		if !u.Slices[0].Disclose || u.Slices[0].Closing || requests > 0 {
+			return
+		}
+		requests++
+		if own, err := coordinator.SolverUnder(m).Offshoot(m).Solve(in); err != nil || own.Slices[0].Disclose {
+			t.Errorf("in round %d it asks for the regions' data, or fails: %v", round, err)
+		}
+	})
+	if requests == 0 {
+		t.Error("the binding run has needed no central solve either")
+	}
+}

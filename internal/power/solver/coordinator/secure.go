@@ -49,7 +49,7 @@ func (s *Solver) beginSecure(in []model.Input, multiple, callMW float64) (rest f
 	if u.Slices[0].Disclose { // a central solve finds its own pairs, and decides its own close calls
 		return func() error { return nil }, nil
 	}
-	if callsForCuts(m, u) {
+	if s.callsForCuts(m, u) {
 		return nil, errors.New("a stand-in may have to give way, which only a central solve can say")
 	}
 	screened, err := s.checkMissed(m, u, multiple)

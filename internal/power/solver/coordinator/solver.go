@@ -34,6 +34,8 @@ type Solver struct {
 	// is all that judging a proof needs.
 	Contingencies grid.Contingencies
 
+	advisory bool // see Offshoot
+
 	atlas    *contingency.Atlas // the screener's, or nil
 	screener contingency.Screener
 	suspects []suspect // of the last check
@@ -65,7 +67,9 @@ func solverSharing(m grid.Market, solved *schedules, atlas *contingency.Atlas) *
 // Trial returns a solver that can run beside s, with caches of its own. The two share only their atlas and their central
 // solves. So a witness that has tried the leader's solve does not make it again to check the result.
 func (s *Solver) Trial(m grid.Market) *Solver {
-	return solverSharing(m, s.schedules, s.atlas)
+	trial := solverSharing(m, s.schedules, s.atlas)
+	trial.advisory = s.advisory
+	return trial
 }
 
 // StartFrom gives a trial the multipliers that another solver, which must be idle, would start from.

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/fakeclock"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+func TestAnOutlookHoldsLittleOfAFloodAndTakesOnlyItsOwnMessages(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		p := outlookPool(t, outlookIntervals)
+		p.midOutlook(1)
+		r, liar := p.replicas[1], pool.Agent(4)
+		o := r.outlook.Load()
+		p.completes(1, 1)
+		carried := func(after uint64, frame []byte) []byte {
+			return message.Encode(&message.Advisory{After: after, Frame: frame})
+		}
+
+		r.divert(liar, carried(2, []byte{0xff}))
+		for _, m := range []message.Message{new(message.Amendments), new(vault.Marks), new(message.Advisory), new(message.RollCall)} {
+			r.divert(liar, carried(1, message.Encode(m)))
+		}
+		time.Sleep(time.Second)
+		if rejected := o.log.rejected()[liar]; rejected != 4 {
+			t.Errorf("it has rejected %d messages, of 4 that have no place in it", rejected)
+		}
+
+		junk := carried(1, make([]byte, 1<<20))
+		for range 1000 {
+			r.divert(liar, junk) // which would never return if it waited, since the clock stands
+		}
+		if held := o.feed(liar).bytes.Load(); held > int64(limits.PeerShare(o.Pool.Current())) {
+			t.Errorf("it holds %d bytes of the flood", held)
+		}
+		p.await(2)
+		if events := r.log.totals(); events[machine.Rejected] > 0 || o.ctx.Err() == nil {
+			t.Errorf("the binding run has seen %v, and the outlook has ended with %v", events, o.ctx.Err())
+		}
+	})
+}
+
+func TestAnOutlookThatCannotFinishEndsBeforeTheOpeningOrAtAnAmendment(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		p := outlookPool(t, outlookIntervals)
+		p.midOutlook(1)
+		p.agents[1].nodes[0].outlook.Load().end(errOutlookLeft)
+		p.agents[2].nodes[0].outlook.Load().end(errOutlookLeft)
+		o := p.replicas[1].outlook.Load()
+		<-o.ctx.Done()
+		settings := o.Pool.Current().Settings
+		if left := time.Until(settings.Opening(2)); left < time.Duration(settings.PeriodMs)*time.Millisecond/quietShare || o.reached.Load() == o.Last {
+			t.Errorf("it has reached interval %d, and ended %v before the opening", o.reached.Load(), left)
+		}
+
+		p.midOutlook(2)
+		o = p.replicas[1].outlook.Load()
+		check(p.replicas[1].Amend(t.Context(), must(folder.Readmit(p.dir, pool.Agent(4)))))
+		time.Sleep(time.Second)
+		if why := context.Cause(o.ctx); why != errOutlookStale {
+			t.Errorf("under a new roster it has ended with %v", why)
+		}
+	})
+}
