@@ -136,7 +136,8 @@ func (r *Replica) keepAdvice(o *outlook, out *replica.Output) error {
 		record := out.Newest
 		if i < len(out.Append)-1 {
 			var err error
-			if record, err = machine.ReadRecord(entry.Data); err != nil {
+			record, err = machine.ReadRecord(entry.Data)
+			if err != nil {
 				return err
 			}
 		}
