@@ -103,3 +103,18 @@ The sum counts a calm day's central solve. A liar on a hard day can still have a
 
 A witness that solves beside the leader holds the same pairs, so it has the same luck, and asks for the central solve when the leader does. That covers E11 while the two are in step.
 It does not after a restart, or on another release, and no test shows it.
+
+## Back to one share
+
+The rule above let a liar slow an interval by 17 s, where the promise had been 10. Three parts of what a step gave back were more than an honest leader would have cost.
+
+| part | what a liar got | now |
+| --- | --- | --- |
+| the witness's longest round | one cold round's work for every quick step after it | Only that round's own solve or check counts. |
+| a trial | a solve without caches, which is several times the leader's | It stops the clock once after the last call, as it did before the rule, and is not given back. |
+| the wait for answers | 0.26 s a step, or a second with a large report | It is not given back. |
+
+The longest round had stood in because a witness seldom timed a solve. But the leader and the witnesses that [solve beside it](beside.md) now time every one, and they are a majority.
+The remaining witnesses only check, so on a very hard day they may sign that they are done, which ends no turn. It does if the witness that solves lies, and that costs one change of leader.
+
+The waits for answers matter less since [a cold start has half the rounds](sketches.md), and a pool with large reports has a longer share. A pool under `admm` on slow lines may change its leader once in each share, as it did before the rule.

@@ -80,3 +80,9 @@ An interval of the absence is 5.3 s, where we aimed at 4.5. Its copies leave at 
   Parts are kept for each region, but are not shared within a draw. Nor are the fleet's angles, or the starts of the named lists.
 - An auditor opens a stand-in once more for each dispatch, and checks a region of 15,500 buses in 2.8 s on a busy machine.
 - A pool with just a quorum begins the patience afresh whenever one agent is silent for 2 s. Overloaded auditors cost the next interval 2.3 s that way, when it opened at once.
+
+## Solving beside the leader while a site is missing
+
+On separate machines, the lone witness checked the leader's updates in the interval that lost a site, and the first of each later one, where it should have solved beside it.
+It waited until it had left the regions out, and the leader goes on once they are missing. That was 1.5 s of transfers and checks as `site` lost its leader, 0.5 s in the next interval, and 1.3 s of waiting in `worst`.
+Both now go by the same rule.

@@ -4,16 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestTheStandInOfARegionThatReturnsInTimeIsShownToNobody(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `no region was left out, yet \d+ agents were sent a stand-in`) {
-		return
-	}
 	s := inRing(3, Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(1), For: 3 * time.Second, What: Pause})
 	sentTo := map[pool.Party]bool{}
 	s.Tap = func(_, to pool.Party, frame []byte) {

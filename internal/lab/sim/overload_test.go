@@ -64,33 +64,53 @@ var vouchesAtOnce = Harm{"vouches for every dispatch at once", func(w *world, n 
 	})
 }}
 
-func TestADispatchIsSealedWhileASilentRegionIsWaitedForButNoAgentSignsIt(t *testing.T) {
-	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		var lastUpdate, firstSeal, firstSignature time.Duration
-		s := inRing(replicas, from2(0, Cut(Both)), Fault{At: Moment{Interval: 2}, Whom: Witness, What: vouchesAtOnce}, watching(func(age time.Duration, p packet) {
-			switch m := p.Message.(type) {
-			case *signed.Update:
-				if m.Header.Interval == 2 {
-					lastUpdate = age
-				}
-			case *message.Share:
-				if m.Sealed {
-					firstSeal = cmp.Or(firstSeal, age)
-				}
-				if m.Header.Final && m.Signed {
-					firstSignature = cmp.Or(firstSignature, age)
-				}
+// A timeline has the ages at which an interval has its last update, its first share of a seal, and its first signature for a dispatch.
+type timeline struct {
+	opened                    time.Duration // since interval 2 did
+	lastUpdate, seal, signing time.Duration
+}
+
+// withoutARegion plays intervals 2 and 3, beside a witness that vouches for anything.
+func withoutARegion(t *testing.T, replicas int) (seen [4]timeline, timing limits.Timing) {
+	s := inRing(replicas, from2(0, Cut(Both)), Fault{At: Moment{Interval: 2}, Whom: Witness, What: vouchesAtOnce}, watching(func(now time.Duration, p packet) {
+		switch m := p.Message.(type) {
+		case *signed.Report:
+			if m.Interval == 3 {
+				seen[3].opened = cmp.Or(seen[3].opened, now)
 			}
-		}))
-		if play(t, s, onlyAbsent(2, 0)).Counts[string(machine.Slow)] > 0 {
-			t.Error("the wait is taken for a long solve")
+		case *signed.Update:
+			it := &seen[m.Header.Interval]
+			it.lastUpdate = now - it.opened
+		case *message.Share:
+			it := &seen[m.Header.Interval]
+			if m.Sealed {
+				it.seal = cmp.Or(it.seal, now-it.opened)
+			}
+			if m.Header.Final && m.Signed {
+				it.signing = cmp.Or(it.signing, now-it.opened)
+			}
 		}
-		patience := limits.PatienceOf(s.Settings)
-		if firstSignature < patience {
-			t.Errorf("a dispatch without the region is signed after %v, and a lying witness could have it saved", firstSignature)
+	}))
+	s.Intervals = 3
+	r := play(t, s, onlyAbsent(2, 0), onlyAbsent(3, 0))
+	if r.Counts[string(machine.Slow)] > 0 {
+		t.Error("the wait is taken for a long solve")
+	}
+	return seen, limits.TimingOf(r.Pool.Current())
+}
+
+func TestADispatchIsMadeWhileASilentRegionIsWaitedForButNoAgentSignsIt(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		seen, timing := withoutARegion(t, replicas)
+		first, next := seen[2], seen[3]
+		if first.signing < timing.Patience || next.signing < timing.AwayWait() {
+			t.Errorf("dispatches without the region are signed after %v and %v, and a lying witness could have them saved", first.signing, next.signing)
 		}
-		if max(lastUpdate, firstSeal) > patience && !*plainFlag {
-			t.Errorf("the last round is begun after %v and the seal after %v, when the wait is over", lastUpdate, firstSeal)
+		if first.seal < timing.Patience {
+			t.Errorf("its stand-in is audited after %v, though it may yet return", first.seal)
+		}
+		if (first.lastUpdate > timing.Patience || next.seal > timing.AwayWait()) && !*plainFlag {
+			t.Errorf("the last round is begun after %v, and the next interval's seal after %v, when the waits are over", first.lastUpdate, next.seal)
 		}
 	})
 }

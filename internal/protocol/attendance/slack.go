@@ -1,7 +1,6 @@
 package attendance
 
 import (
-	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -43,11 +42,6 @@ func (l *AnswerSet) Untime() { l.untimed = true }
 // Slack is how much longer than usual the pool's last answers may take, with nobody at fault.
 func (r *Register) Slack() time.Duration {
 	return r.timing.Slack(max(r.spread.ended[0], r.spread.ended[1], r.spread.running))
-}
-
-// AwaitsBeyondSlack is Awaits, but not while the agents are only being given their slack. A leader can make that.
-func (r *Register) AwaitsBeyondSlack() bool {
-	return !r.opening.quorate || slices.ContainsFunc(r.agents, func(a agent) bool { return !a.leftOut() && a.silence > 0 })
 }
 
 // HeartbeatSlack is as much of that as a missed heartbeat is given. The patience for silence does not

@@ -195,26 +195,3 @@ func TestExcusedTimeDoesNotCountAsHeldUp(t *testing.T) {
 		t.Errorf("the pool was held up for %v before the excuse, and for %v after it", before, b.TimeHeldUp())
 	}
 }
-
-func TestSlackIsNoPartOfTheWaitThatALeaderIsGivenBack(t *testing.T) {
-	b := openedApart(0)
-	b.round(apart(150 * time.Millisecond))
-	b.Owe(slow, 1, b.now)
-	if b.wait(b.Slack() / 2); !b.Awaits() || b.AwaitsBeyondSlack() {
-		t.Errorf("within a slack of %v the wait counts", b.Slack())
-	}
-	if b.wait(b.Slack()/2 + limits.LongGrace); !b.AwaitsBeyondSlack() {
-		t.Error("beyond the slack it does not")
-	}
-}
-
-func TestAnAgentThatIsLeftOutIsNotAwaitedBeyondSlack(t *testing.T) {
-	b := openedApart(0)
-	b.Owe(slow, 1, b.now)
-	for end := b.now + 2*timing.Patience; !b.agents[slow].leftOut() && b.now < end; {
-		b.wait(limits.Tick)
-	}
-	if b.AwaitsBeyondSlack() {
-		t.Error("a leader is still given back the wait for it")
-	}
-}

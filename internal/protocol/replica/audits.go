@@ -18,6 +18,7 @@ type auditServer struct {
 	clock   *timer.Clock
 	it      *interval
 	out     *Output
+	peers   *peers
 	absence *absence
 	library *library
 
@@ -92,6 +93,9 @@ func (x *auditServer) answer(region int, a *auditor, q *dispatch.AuditRequest) b
 	if !isHeld || q.Saved && x.it.register.Opened() { // the lines are then that interval's
 		return true
 	}
+	if !q.Saved && !x.mayShow(e, q.Region) {
+		return false
+	}
 	needed := e.AuditReplies[region] < dispatch.MostAudited(e.roster, len(e.Draft().Head.Absent), limits.MaxRounds)
 	if q.Saved {
 		needed = !e.shown[[2]int{region, q.Region}]
@@ -111,6 +115,20 @@ func (x *auditServer) answer(region int, a *auditor, q *dispatch.AuditRequest) b
 	}
 	x.out.Post(pool.Agent(region), reply)
 	return true
+}
+
+// mayShow reports whether a majority of the replicas have left out a region that a dispatch of the open interval lacks, or did before.
+// One replica's own links may be at fault, and a stand-in has the load at every bus.
+func (x *auditServer) mayShow(e *exhibit, region int) bool {
+	index, _ := e.roster.Index(region)
+	own := x.absence.self.progress()
+	agreeing := x.peers.count(func(p *peer) bool {
+		return p.party.ID == e.Header.Leader || e.Witnesses[p.party.ID] != nil || x.peers.givenUp(p, index, own)
+	})
+	if x.it.register.Agrees(index) || x.absence.self.party.ID == e.Header.Leader {
+		agreeing++
+	}
+	return agreeing >= e.roster.Majority() || x.absence.isShown(region)
 }
 
 // exhibit returns that of the dispatch with a header. If there is none, it reports whether one may yet come.

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -34,6 +36,33 @@ func TestAnAuditRequestThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *tes
 	}
 	if auditReplies > 1 {
 		t.Errorf("an agent drew %d more audit replies in no time", auditReplies)
+	}
+}
+
+func TestAStandInIsShownOnlyOnceAMajorityHaveLeftItsRegionOut(t *testing.T) {
+	shows := func(b *bench, rd *rounds.Round, peerWaits bool) bool {
+		b.peers.find(peer2).status.Awaited = bls.NewBitmap(4)
+		if peerWaits {
+			b.peers.find(peer2).status.Awaited.Set(2)
+		}
+		b.forget()
+		b.send(pool.Agent(1), &dispatch.AuditRequest{Final: rd.Digest, Region: 3})
+		return sent[dispatch.AuditReply](b) != nil
+	}
+	b, _, rd := sentEarly(t)
+	if shows(b, rd, true) {
+		t.Fatal("it shows a stand-in on the leader's word alone")
+	}
+	if !shows(b, rd, false) {
+		t.Error("it keeps back a stand-in though the other two have given up on the region")
+	}
+	b, _, rd = sentEarly(t)
+	b.report()
+	if !shows(b.wait(2*time.Second), rd, true) {
+		t.Error("it keeps back a stand-in though it has given up on the region too")
+	}
+	if b, rd := stillWithout(t); !shows(b, rd, true) {
+		t.Error("it keeps back a stand-in that the dispatch in force has shown")
 	}
 }
 

@@ -58,7 +58,7 @@ func (w *witness) solveBeside() {
 	if w.worker.busy || w.solved.after > it.certified() || !w.self.solvesBeside() || !w.updateIsDue() {
 		return
 	}
-	absent, err := w.absence.regions()
+	absent, _, err := w.absence.goesWithout(w.clock.Running)
 	if err != nil {
 		return
 	}
@@ -93,19 +93,26 @@ func (w *witness) updateIsDue() bool {
 	case w.worker.roundsOverdue(): // its solve would only ask for the data, and could not serve as the trial of a leader that goes on
 		return false
 	case last == nil:
-		return latest == nil && !it.register.Awaits()
+		return latest == nil && !w.awaits(it.register.Owes)
 	case latest != last || last.Header.Final:
 		return false
 	case !last.Checked || !last.Answered.Quorate():
 		return false
-	}
-	for index := range it.roster.Agents {
-		if out, _ := it.register.Out(index); !out && it.reports.Expects(index, last) {
-			return false
-		}
+	case w.awaits(func(index int) bool { return it.reports.Expects(index, last) }):
+		return false
 	}
 	draftFailed := w.own.after == last.Header.Round && !w.own.passed
 	return draftFailed || !w.drafter.hasResults(last)
+}
+
+// awaits reports whether some region owes a report, of those that a leader would not go on without.
+func (w *witness) awaits(owes func(index int) bool) bool {
+	for index := range w.it.roster.Agents {
+		if out, _ := w.it.register.Out(index); !out && owes(index) && !w.it.register.Missing(index, w.clock.Running) {
+			return true
+		}
+	}
+	return false
 }
 
 // missesUpdate reports whether the leader may be counting on this witness to have made a round that it has not.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -87,5 +88,19 @@ func TestAWitnessThatSolvesBesideTheLeaderStillDefendsAnIgnoredRegion(t *testing
 	b.witness.forwarded[1] = longAgo
 	if b.show(rd.Header); b.askedFor(rd) || !b.says(machine.Deposed, "ignores the reports of region 2") {
 		t.Errorf("asked for the content: %t; %v", b.askedFor(rd), b.events)
+	}
+}
+
+func TestAWitnessSolvesBesideALeaderThatGoesOnWithoutAMissingRegion(t *testing.T) {
+	b := nextToLead(t, pooltest.New(4, 3)).close()
+	b.countersigns(b.run.Final())
+	b.commit(b.run.Save())
+	b.open(3)
+	if b.wait(1500 * time.Millisecond).report(); b.status.Solves != 0 {
+		t.Fatal("it solves without a region that is not missing yet")
+	}
+	b.wait(1500 * time.Millisecond)
+	if out, _ := b.it.register.Out(2); out || b.status.Solves != markOf(b.run.Round().Inputs) {
+		t.Errorf("the region is left out: %t, and the witness solves %x", out, b.status.Solves)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"tieline.dev/tieline/internal/protocol/rounds"
 )
 
-// While the pool waits for a region that is missing, the leader runs the rounds without it, and has the dispatch audited and
-// sealed. Nothing of that may outlast the region's return. The leader's header and one lying witness are a majority, so an agent
+// While the pool waits for a region that is missing, the leader runs the rounds without it, and makes the dispatch. If the region
+// was absent before, that is audited and sealed too. Nothing of that may outlast the region's return. The leader's header and one lying witness are a majority, so an agent
 // signs for a dispatch that leaves a region out only once the leader has vouched for it too, which it does when the wait is over.
 // Until then it also signs no refusal, and no request for the regions' data.
 
@@ -18,25 +18,6 @@ type overlap struct {
 	missing bool   // some of the regions that it goes without are only missing
 	paused  bool   // its next step must wait for those
 	ready   *draft // that step, if it is a dispatch, which has passed every check
-}
-
-// goesWithout lists the regions that the leader's next round would leave out, and whether any of those is only missing.
-func (l *leader) goesWithout() (absent []int, missing bool, err error) {
-	it := l.it
-	absent, err = l.absence.regions()
-	if err != nil || it.disclosed {
-		return absent, false, err
-	}
-	var all []int
-	for index, agent := range it.roster.Agents {
-		if out, _ := it.register.Out(index); out || it.register.Missing(index, l.clock.Running) {
-			all = append(all, agent.Party.ID)
-		}
-	}
-	if len(all) == len(absent) || l.absence.check(all) != nil {
-		return absent, false, nil
-	}
-	return all, true, nil
 }
 
 // holdsBack reports whether a dispatch, a failed solve or a request for data must wait for a missing region, and if so pauses the rounds.
@@ -64,9 +45,14 @@ func (l *leader) resume(absent []int, missing bool) bool {
 
 // maySendEarly reports whether a dispatch may go out while a region is only missing. If that returns, the agents must seal
 // another. So it happens once in a turn, and only if it costs them none of the time that they have for what is large.
+// Its auditors are shown the stand-ins, so it may only lack regions that are left out, or whose stand-ins they have been shown before.
 func (l *leader) maySendEarly(d *draft) bool {
 	timing := l.it.timing
 	if !l.overlap.missing || l.early != nil {
+		return false
+	}
+	out, _ := l.absence.regions()
+	if slices.ContainsFunc(d.body.Draft.Head.Absent, func(region int) bool { return !slices.Contains(out, region) && !l.absence.isShown(region) }) {
 		return false
 	}
 	if slices.ContainsFunc(d.copyBytes, func(bytes int) bool { return limits.TransferTime(bytes) > timing.AllowedDelay }) {
@@ -80,7 +66,7 @@ func (l *leader) withholdsVouch(rd *rounds.Round) bool { return rd == l.early &&
 
 // overtaken reports whether a region has come or gone since the leader made a dispatch.
 func (l *leader) overtaken(rd *rounds.Round) bool {
-	absent, _, _ := l.goesWithout()
+	absent, _, _ := l.absence.goesWithout(l.clock.Running)
 	return !slices.Equal(absent, rd.Draft().Head.Absent)
 }
 

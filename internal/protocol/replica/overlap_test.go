@@ -70,8 +70,31 @@ func TestALeaderVouchesForNoOtherRound(t *testing.T) {
 	}
 }
 
-func TestOnlyOneSmallDispatchGoesOutEarly(t *testing.T) {
+func TestNoDispatchGoesOutEarlyThatWouldShowANewStandIn(t *testing.T) {
 	b, l, rd := sentEarly(t)
+	l.overlap.missing, l.early = true, nil
+	if l.maySendEarly(&draft{body: rd.Body, roster: b.it.roster}) {
+		t.Error("the auditors would see the loads of a region that may yet return")
+	}
+}
+
+// stillWithout returns a witness in interval 3, and a dispatch that lacks region 3, as the one in force does.
+func stillWithout(t *testing.T) (*bench, *rounds.Round) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	b.countersigns(b.run.Final())
+	b.commit(b.run.Save())
+	b.open(3)
+	final := b.wait(2 * limits.Heartbeat).close().run.Final()
+	b.countersigns(final)
+	if b.it.register.Agrees(2) {
+		t.Fatal("it has given up on the region already")
+	}
+	return b, b.it.roundStore.Find(final.Header.Digest())
+}
+
+func TestOnlyOneSmallDispatchGoesOutEarly(t *testing.T) {
+	b, rd := stillWithout(t)
+	l := b.newLeader()
 	for _, c := range []struct {
 		missing, may bool
 		early        *rounds.Round

@@ -27,7 +27,7 @@ func TestALeaderWhoseLineIsOnlyFullKeepsItsTurn(t *testing.T) {
 	}
 }
 
-func TestALeaderIsGivenBackOnlyTheWaitForAnAnswerThatIsDue(t *testing.T) {
+func TestALeaderHasOnlyTheBenefitOfTheDoubtWhileAnAnswerIsOwed(t *testing.T) {
 	b := ready(t)
 	want := func(when string, wait turn.Wait) {
 		t.Helper()
@@ -46,5 +46,5 @@ func TestALeaderIsGivenBackOnlyTheWaitForAnAnswerThatIsDue(t *testing.T) {
 	b.wait(limits.Heartbeat)
 	want("as the last answer comes to be owed", turn.Unexplained)
 	b.wait(limits.Heartbeat)
-	want("once it is due", turn.ForAnswer)
+	want("once it is due", turn.Unexplained)
 }
