@@ -16,11 +16,11 @@ const aJob, committing = "a job", "committing"
 // causes has what can make a replica do each thing. The latest of those is taken for the cause.
 // What is not listed as an effect may follow from anything, and what is listed nowhere may cause anything.
 var causes = map[string][]string{
-	aJob:               {aJob, "Report", "Objects", "Lines", "Equivalent", "Switching", "Round", "ShortRound", "Certificate"},
+	aJob:               {aJob, "Report", "Objects", "Lines", "Equivalent", "Switching", "Rewiring", "Round", "ShortRound", "Certificate"},
 	"Update":           {aJob},
 	"Round":            {aJob},
 	"ShortRound":       {aJob},
-	"Survey":           {aJob, "Report", "Objects", "Lines", "Equivalent", "Switching"},
+	"Survey":           {aJob, "Report", "Objects", "Lines", "Equivalent", "Switching", "Rewiring"},
 	"Final":            {aJob, "ShortRound"},
 	"Vouch":            {aJob, "ShortRound", "Round"},
 	"AuditReply":       {aJob, "AuditRequest"},
@@ -33,7 +33,7 @@ var causes = map[string][]string{
 	"Relay":            {"GetAnswers"},
 	"Lines":            {"Lines", "GetByDigest"},
 	"Equivalent":       {"Equivalent", "GetByDigest"},
-	"GetByDigest":      {"Report", "Objects", "Lines", "Equivalent", "Switching", "Round", "ShortRound"},
+	"GetByDigest":      {"Report", "Objects", "Lines", "Equivalent", "Switching", "Rewiring", "Round", "ShortRound"},
 	committing:         {"Confirmation", "Outcome"},
 }
 

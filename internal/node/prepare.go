@@ -26,6 +26,8 @@ type groundwork struct {
 	replica.Groundwork
 	// A few bytes can stand for a large report, so only one is restored for each that the loop has filed.
 	restored bool
+	// Likewise, only one difference is applied to the lines that the loop has taken.
+	rewired bool
 }
 
 // reportIn returns the report that a message is, or that it passes on by itself. Otherwise it returns nil.
@@ -55,7 +57,7 @@ func (p *preparer) keep(region int, g replica.Groundwork) {
 		p.regions = map[int]groundwork{}
 	}
 	old := p.regions[region]
-	p.regions[region] = groundwork{g, old.restored && old.Newest == g.Newest}
+	p.regions[region] = groundwork{g, old.restored && old.Newest == g.Newest, old.rewired && old.Topology.Lines == g.Topology.Lines}
 }
 
 // take returns what is needed to prepare a report, or false if that must be left to the loop.
@@ -69,7 +71,7 @@ func (p *preparer) take(rep *signed.Report) (replica.Groundwork, bool) {
 	if g.Newest == nil || g.restored {
 		return g.Groundwork, false
 	}
-	p.regions[rep.Region] = groundwork{g.Groundwork, true}
+	p.regions[rep.Region] = groundwork{g.Groundwork, true, g.rewired}
 	return g.Groundwork, true
 }
 
@@ -86,6 +88,21 @@ func (p *preparer) prepare(known *pool.Pool, rep *signed.Report, by time.Time) {
 	}
 	g.Prepare(known, rep)
 	<-preparing
+}
+
+// rewire returns the lines that an agent's difference stands for, or nil if the loop must ask for them.
+func (p *preparer) rewire(known *pool.Pool, region int, m *message.Rewiring) (*signed.Lines, error) {
+	p.mu.Lock()
+	g := p.regions[region]
+	fits := g.Topology.Lines != nil && g.Topology.Lines.Digest() == m.Base && !g.rewired
+	if fits {
+		p.regions[region] = groundwork{g.Groundwork, g.restored, true}
+	}
+	p.mu.Unlock()
+	if !fits {
+		return nil, nil
+	}
+	return m.On(known, g.Topology.Lines)
 }
 
 // A preparingQueue passes one link's arrivals to the loop, in their order. A leader passes on all the large reports

@@ -60,7 +60,7 @@ func AnswerBytes(r *pool.Roster, region int, uplinkMbitS float64) int {
 	const bytesPerMbit, linesPerMbitS = 125_000, 2500
 	assumedMbitS := max(SlowestLinkMbitS, float64(r.Extents.Of(region).Lines)/linesPerMbitS)
 	bytes := cmp.Or(uplinkMbitS, assumedMbitS) * bytesPerMbit * TimingOf(r).AllowedDelay.Seconds()
-	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
+	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/resultsPerCeiling)
 }
 
 // WorkTime is how much longer than a grace a very large region may need to work out one answer.

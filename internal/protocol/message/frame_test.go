@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/sim"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -36,7 +37,8 @@ var realFrames = sync.OnceValues(func() (p *pool.Pool, frames [][]byte) {
 		frames = append(frames, all[0], all[len(all)/2], all[len(all)-1], longest)
 	}
 	frames = append(frames, message.Encode(&message.Advisory{After: 1, Frame: frames[0]}))
-	// No script has an outlook, begins in a past format, or has a region with a large equivalent.
+	frames = append(frames, message.Encode(&message.Rewiring{Difference: model.Rewiring{Gone: []int{1}}}))
+	// No script has an outlook, begins in a past format, or has a region with a large equivalent or many lines.
 	return p, append(frames, message.Encode(&message.PastStandIn{Encoding: []byte{1, 2}}), message.Encode(&message.Switching{Packed: []byte{1, 2}}))
 })
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -25,6 +26,15 @@ func (in *receiver) onSwitching(from pool.Party, m *message.Switching) error {
 		return err
 	}
 	return in.onEquivalent(from, e)
+}
+
+// onRewiring waits for the node's study as long as the region itself may take for an answer. An agent
+// whose lines take longer to study has delayed nobody's answer but its own.
+func (in *receiver) onRewiring(from pool.Party, m *message.Rewiring) {
+	if lines := m.Restored(); !lines.IsZero() {
+		wait := limits.LongGrace + in.it.timing.WorkTime(in.it.roster.Extents.Of(from.ID).Buses)
+		in.topologies.Studying(from.ID, lines, in.clock.Running+wait)
+	}
 }
 
 func (in *receiver) onLines(from pool.Party, lines *signed.Lines) error {

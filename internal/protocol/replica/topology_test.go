@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -35,6 +36,47 @@ func TestASwitchingCostsAReplicaThatLacksItsBaseOneRequest(t *testing.T) {
 		if asked := need != nil && slices.Contains(need.Digests, e.Digest()); asked == held || (b.it.reports.Newest(0) != nil) != held {
 			t.Errorf("the base is held: %t, and the replica asks for %v", held, need)
 		}
+	}
+}
+
+// inStudy returns a replica whose node is studying region 1's new lines, and which has the report that needs them.
+func inStudy(t *testing.T) (b *bench, lines *signed.Lines) {
+	b, _ = beforeASwitching(t)
+	lines = b.run.Topologies[0].Lines
+	earlier := with(lines, func(l *signed.Lines) { l.Wiring.Lines[0].MWPerRad++ })
+	m := &message.Rewiring{Difference: *lines.Wiring.Since(earlier.Wiring)}
+	if _, err := m.On(b.p.Pool, earlier); err != nil {
+		t.Fatal(err)
+	}
+	b.receiver.onRewiring(pool.Agent(1), m)
+	b.send(pool.Agent(1), b.run.Equivalents[0], b.run.Reports[0])
+	return b, lines
+}
+
+func asksFor(b *bench, lines *signed.Lines) bool {
+	need := sent[message.GetByDigest](b)
+	return need != nil && slices.Contains(need.Digests, lines.Digest())
+}
+
+func TestLinesThatAreBeingStudiedAreNotAskedFor(t *testing.T) {
+	b, lines := inStudy(t)
+	if asksFor(b, lines) {
+		t.Error("they are")
+	}
+	if b.send(pool.Agent(1), lines); b.TopologyOf(b.run.Reports[0]).Lines == nil {
+		t.Error("they are not taken")
+	}
+}
+
+func TestLinesWhoseStudyIsLostAreAskedForAfterAGrace(t *testing.T) {
+	b, lines := inStudy(t)
+	asked := false
+	for waited := time.Duration(0); waited <= limits.LongGrace && !asked; waited += limits.Tick {
+		b.heartbeat()
+		asked = asksFor(b.wait(limits.Tick), lines)
+	}
+	if !asked {
+		t.Error("they are not")
 	}
 }
 

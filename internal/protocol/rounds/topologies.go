@@ -28,14 +28,19 @@ type Topologies struct {
 
 type slot struct {
 	signed.Topology
-	from  pool.Party
-	order int // makes requests leave in the same order in every run
+	from   pool.Party
+	region int
+	order  int // makes requests leave in the same order in every run
 
 	report *signed.Report // its newest, if that cannot be read yet
 	wanted pool.Hash
 	ask    timer.Backoff
 
 	switched timer.Timer // see Base
+
+	// These are the agent's lines that the node is studying, and when they should be here: see Studying.
+	coming   pool.Hash
+	comingBy time.Duration
 }
 
 // NewTopologies starts from those that a replica has stored.
@@ -61,7 +66,7 @@ func (ts *Topologies) slot(from pool.Party, region int) *slot {
 	s := &ts.regions[region][place(from)]
 	if *s == nil {
 		ts.made++
-		*s = &slot{from: from, order: ts.made}
+		*s = &slot{from: from, region: region, order: ts.made}
 	}
 	return *s
 }
@@ -166,9 +171,25 @@ func (ts *Topologies) PutEquivalent(from pool.Party, e *signed.Equivalent) {
 	}
 }
 
-// PutLines keeps verified lines if they are wanted, and reports whether they are news.
+// Studying notes that some lines of a region will come from its agent by a certain time. Until then, nobody is asked for them.
+func (ts *Topologies) Studying(region int, lines pool.Hash, by time.Duration) {
+	s := ts.slot(pool.Agent(region), region)
+	s.coming, s.comingBy = lines, by
+}
+
+// isComing reports whether what a slot wants need not be asked for yet.
+func (ts *Topologies) isComing(s *slot, now time.Duration) bool {
+	own := ts.regions[s.region][0]
+	return own != nil && own.coming == s.wanted && now < own.comingBy
+}
+
+// PutLines keeps verified lines if they are wanted or were being studied. It reports whether they are news to the other replicas too.
 // Those that are wanted of the agent are as good from a replica.
 func (ts *Topologies) PutLines(from pool.Party, l *signed.Lines) (news bool) {
+	if slots := ts.regions[l.Region]; from == pool.Agent(l.Region) && slots != nil && slots[0] != nil && slots[0].coming == l.Digest() {
+		slots[0].Lines, slots[0].coming = l, pool.Hash{}
+		return false
+	}
 	senders := []pool.Party{from}
 	if from.IsReplica() {
 		senders = append(senders, pool.Agent(l.Region))
@@ -230,9 +251,11 @@ func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest po
 		due = slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order })
 	}
 	for _, s := range due {
-		if s.wanted.IsZero() || s.hasWanted() {
+		switch {
+		case s.wanted.IsZero() || s.hasWanted():
 			delete(ts.asking, s)
-		} else if s.ask.Due(now, limits.Retry) && !ask(s.from, s.wanted, s.Equivalent != nil && s.Equivalent.Lines == s.wanted) {
+		case ts.isComing(s, now):
+		case s.ask.Due(now, limits.Retry) && !ask(s.from, s.wanted, s.Equivalent != nil && s.Equivalent.Lines == s.wanted):
 			s.ask = timer.Backoff{}
 		}
 	}
