@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
 
@@ -36,4 +37,11 @@ func TestAnExportsEnergiesAreCheckedOnlyInItsOwnInterval(t *testing.T) {
 	pooltest.WantError(t, bid.Check(p.Pool, o), "did not sign the 25.0")
 	o.Head.Interval++
 	pooltest.Expect(t, "a later interval", bid.Check(p.Pool, o), "")
+}
+
+func TestAnExportShowsUpTheEnergyOfAStoreThatHasEnded(t *testing.T) {
+	p, zero := pooltest.WithAStore(), new(0.0)
+	part, bid := p.Open().Save().Parts[0], &Bid{Region: 1, Interval: 1, Data: p.Regions[0]}
+	bid.Data.Stores = []grid.Store{{StoreSetting: grid.StoreSetting{Gen: 2, MinMWh: zero, MaxMWh: zero, Charge: zero, Discharge: zero}}}
+	pooltest.WantError(t, bid.checkStores(&part, p.Pool.Current().Settings.StoreRules()), "did not bid as a store")
 }
