@@ -71,7 +71,7 @@ type Support struct {
 
 // Offered appends to x the prices that a region's model is a function of.
 func Offered(x, prices, lineShadows []float64) []float64 {
-	x = append(x, prices...)
+	x = append(slices.Grow(x, len(prices)+len(lineShadows)), prices...)
 	for _, shadow := range lineShadows {
 		x = append(x, -shadow)
 	}

@@ -16,7 +16,7 @@ func (m *Problem) AddPull(x sparse.Vector, multipliers, net []float64) sparse.Ve
 	pull := func(x sparse.Vector, first, from, to int) {
 		for j := from; j < to; j++ {
 			if r := &m.Rows[j]; net[j] != 0 && len(r.Terms) > 0 {
-				model.PullFrom(x.From(r.Start-first), r.Terms, r.origin, net[j])
+				model.PullFrom(x.From(r.Start-first), r.Terms, r.Origin, net[j])
 			}
 		}
 	}
@@ -37,8 +37,8 @@ func (m *Problem) exactPull(p *Point, net sparse.Vector) sparse.Balance {
 				continue
 			}
 			for _, t := range r.Terms {
-				if start := r.Start - first; t.Bus != r.origin { // see model.PullOn
-					b.Move(sparse.Edge{From: start + t.Bus, To: start + r.origin, Weight: t.MWPerRad}, net.At(j))
+				if start := r.Start - first; t.Bus != r.Origin { // see model.PullOn
+					b.Move(sparse.Edge{From: start + t.Bus, To: start + r.Origin, Weight: t.MWPerRad}, net.At(j))
 				}
 			}
 		}

@@ -122,15 +122,15 @@ func (a *pricer) priceSome(count int, at func(k int) *offer, q quote, skip func(
 			if skip != nil && skip(o) {
 				continue
 			}
-			if o.input != input {
-				input, x = o.input, model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
-			}
-			switch own := o.index - a.problem.FirstBid[input]; {
+			switch own := o.index - a.problem.FirstBid[o.input]; {
 			case o.link != nil:
 				price = o.link.Earns(prices, net, multipliers)
-			case inMesh[input] != nil && own < a.placings[input].placed():
-				price = inMesh[input][a.placings[input].Buses[own]]
+			case inMesh[o.input] != nil && own < a.placings[o.input].placed():
+				price = inMesh[o.input][a.placings[o.input].Buses[own]]
 			case !dense.SameList(o.shiftFactors, last):
+				if o.input != input {
+					input, x = o.input, model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
+				}
 				price = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}
 			last = o.shiftFactors

@@ -29,6 +29,7 @@ type barrier struct {
 	lasting int      // how many come before the limits'
 	gap     float64  // the mean of their products, in $/h
 
+	measures  int  // so far
 	finishing bool // it has been below finishingGap
 
 	// Centring the bids moves every flow, by the market's row. Steps undo all but a share of that, and it must not choose the limits.
@@ -90,6 +91,7 @@ type overload struct {
 	pair
 	priceCap, misfit float64
 	limits           int
+	measured         int // the barrier's measures, when it was last among the pairs
 }
 
 const (
@@ -250,11 +252,11 @@ func (b *barrier) measure() {
 	dense.AddScaled(likelyMW, -b.strayShare, b.strayMW)
 	b.chooseLimits(likelyMW)
 
-	byRow, met := dense.Copy(b.capped), map[*overload]bool{}
-	b.pairs = b.pairs[:b.lasting]
+	byRow := dense.Copy(b.capped)
+	b.pairs, b.measures = b.pairs[:b.lasting], b.measures+1
 	for _, l := range b.limits {
-		if !met[l.over] {
-			met[l.over], b.pairs = true, append(b.pairs, &l.over.pair)
+		if l.over.measured != b.measures {
+			l.over.measured, b.pairs = b.measures, append(b.pairs, &l.over.pair)
 			l.over.misfit = l.over.price - l.over.priceCap
 		}
 		b.pairs = append(b.pairs, &l.pair)
@@ -312,9 +314,9 @@ func (b *barrier) run(limit int64) bool {
 		}
 		b.respondAll()
 		b.tiers = tiersOf(b.fronts)
-		b.tiers.climb(b.factor)
+		sound := b.step()
 		m.Work += top.work + passWork
-		if !b.step() {
+		if !sound {
 			break
 		}
 	}

@@ -191,9 +191,11 @@ func (c *cholesky) grow(row []float64, floor float64) {
 func (c *cholesky) shrink(k int) {
 	n, gone := c.size, c.scratchRow(0)
 	copy(gone[k:], c.Row(k, k, n))
-	for i := range k {
-		copy(c.Row(i, k, n), c.Row(i, k+1, n))
-	}
+	dense.InRuns(k, 1+(n-k)/2, func(from, to int) {
+		for i := from; i < to; i++ {
+			copy(c.Row(i, k, n), c.Row(i, k+1, n))
+		}
+	})
 	for i := k + 1; i < n; i++ {
 		row := c.Row(i-1, i-1, n-1)
 		copy(row, c.Row(i, i, n))

@@ -48,7 +48,7 @@ func (b *barrier) step() bool {
 		}
 		return sum
 	})
-	mwShare, priceShare, _ := b.course()
+	mwShare, priceShare, _ := b.course(b.factor)
 	after := b.sumPairs(func(run []*pair) (sum float64) {
 		for _, p := range run {
 			p.mwMove, p.priceMove = max(p.mwMove, -p.mw/mwShare), max(p.priceMove, -p.price/priceShare)
@@ -62,7 +62,7 @@ func (b *barrier) step() bool {
 			p.aim += gap*p.weight - weight*p.mwMove*p.priceMove
 		}
 	})
-	mwShare, priceShare, sound := b.course()
+	mwShare, priceShare, sound := b.course(func(*front) {})
 	if !sound {
 		return false
 	}
@@ -98,7 +98,8 @@ func moved(x, move float64) float64 {
 
 // course solves for the moves that mend the misfits, and change each pair's product by its aim.
 // It returns how much of those the rooms and the prices can take, and whether all are numbers.
-func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
+// It has prepare see to each front just before it needs that, so that a new factor is still in the cache.
+func (b *barrier) course(prepare func(*front)) (mwShare, priceShare float64, sound bool) {
 	m, bounded := b.problem, b.auction.bids()
 	b.eachBid(func(own *bid, o *offer, bounded bool) {
 		own.push = -own.misfit
@@ -132,7 +133,10 @@ func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 			multipliers[n] += mw
 		}
 	}
-	b.tiers.climb(func(f *front) { f.reduce(x) })
+	b.tiers.climb(func(f *front) {
+		prepare(f)
+		f.reduce(x)
+	})
 	b.tiers.descend(func(f *front) { f.extend(x) })
 	for island, root := range m.Roots {
 		multipliers[island] = -x[2*root]

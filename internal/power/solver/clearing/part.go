@@ -19,6 +19,7 @@ type part struct {
 	buses, stride int
 	work          int64
 	tour          *sparse.Tour // of its mesh, once that is needed
+	laplacian     []float64    // see laplacianOf
 	supplies      []supply     // scratch
 	covers        []float64    // likewise, for those of its blocks
 	response      []float64    // of its buses' supplies and then its limits' flows, to their prices

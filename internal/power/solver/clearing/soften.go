@@ -133,7 +133,7 @@ func (a *auction) outstays(limit int64) bool {
 // crowded reports whether so many offers are about marginal that a step in an easier market costs as much as a barrier's iteration.
 func (a *auction) crowded() bool {
 	const perOffer = 28
-	most := max(crowdedOffers, perOffer*len(a.offers)/max(1, len(a.active))) - a.countMarginal()
+	most := max(crowdedOffers, 2*len(a.active), perOffer*len(a.offers)/max(1, len(a.active))) - a.countMarginal()
 	return !a.problem.Wide && (most < 0 || a.sampleGaps()(most) < ordinaryWidth/2)
 }
 

@@ -36,15 +36,23 @@ func tiersOf(fronts []*front) (t tiers) {
 	return t
 }
 
-// climb calls do for each front, after its children.
+// climb calls do for each front, after its children. Whoever finishes a front's last child goes on to that front,
+// so no tier waits for the whole of the one before.
 func (t tiers) climb(do func(*front)) {
-	for _, limbs := range t {
-		parallel.Share(len(limbs), len(limbs), false, func(i int) {
-			for _, f := range limbs[i] {
-				do(f)
-			}
-		})
+	for _, limbs := range t[1:] {
+		for _, l := range limbs {
+			l[0].awaited.Store(int32(len(l[0].children)))
+		}
 	}
+	parallel.Share(len(t[0]), len(t[0]), false, func(i int) {
+		own := t[0][i]
+		for _, f := range own {
+			do(f)
+		}
+		for f := own[len(own)-1].parent; f != nil && f.awaited.Add(-1) == 0; f = f.parent {
+			do(f)
+		}
+	})
 }
 
 // descend calls do for each front, before its children.
