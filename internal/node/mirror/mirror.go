@@ -73,7 +73,7 @@ type Mirror struct {
 	config Config
 
 	following sync.Mutex // held while amendments are taken over
-	advising  sync.Mutex // held while the newest advice is fetched
+	advice    shownAdvice
 
 	mu       sync.Mutex
 	pool     *pool.Pool

@@ -3,23 +3,53 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/node/outlooks"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
+	"tieline.dev/tieline/internal/sleep"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // advisor is the mirror's api.Outlooks. It sums up only what it has verified.
 type advisor struct{ *Mirror }
 
-func (m advisor) Coming(uint64) ([]*tables.Forecast, error) {
-	m.advising.Lock() // so that many screens cost the line one copy
-	defer m.advising.Unlock()
-	list, err := ask(m.Mirror, (*client.Client).Outlook)
-	return forecastsOf(list), err
+// shownAdvice is the newest that the mirror has fetched.
+type shownAdvice struct {
+	mu     sync.Mutex // held during the fetch, so that many screens cost the line one copy
+	coming []*tables.Forecast
 }
+
+// Coming never uses the line during an interval's rounds, since an outlook is twelve times a dispatch's size. It then has what it last fetched.
+func (m advisor) Coming(committed uint64) ([]*tables.Forecast, error) {
+	m.advice.mu.Lock()
+	defer m.advice.mu.Unlock()
+	if !m.isBusy() {
+		list, err := ask(m.Mirror, m.outlookWhileFree)
+		if err == nil {
+			m.advice.coming = forecastsOf(list)
+		} else if !m.isBusy() {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(m.advice.coming), func(f *tables.Forecast) bool { return f.Interval <= committed }), nil
+}
+
+func (m advisor) outlookWhileFree(c *client.Client, ctx context.Context) ([]*client.Advice, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for !m.isBusy() && sleep.For(ctx, snapshotEvery) {
+		}
+		cancel()
+	}()
+	return c.Outlook(ctx)
+}
+
+func (m *Mirror) isBusy() bool { return m.config.Busy != nil && m.config.Busy() }
 
 func (m advisor) After(interval uint64) ([]*tables.Forecast, error) {
 	list, err := ask(m.Mirror, func(c *client.Client, ctx context.Context) ([]*client.Advice, error) {

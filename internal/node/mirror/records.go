@@ -58,7 +58,7 @@ func (m *Mirror) outcome(interval uint64) (*machine.Record, error) {
 func (m *Mirror) yield(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, yieldAtMost)
 	defer cancel()
-	for m.config.Busy != nil && m.config.Busy() && sleep.For(ctx, snapshotEvery) {
+	for m.isBusy() && sleep.For(ctx, snapshotEvery) {
 	}
 }
 

@@ -45,7 +45,8 @@ type Shelf struct {
 
 	mu        sync.Mutex
 	folder    disk.FS // nil until it is first needed, so that a pool with no outlook has none
-	files     []file  // oldest first
+	listed    bool
+	files     []file // oldest first
 	heldBytes int64
 	roomBytes int64
 	forecasts map[Key]*tables.Forecast // of the newest outlooks, which every screen and scraper asks for
@@ -71,22 +72,28 @@ func New(p func() *pool.Pool, open func() (disk.FS, error), roomBytes int64) *Sh
 func (s *Shelf) load() (disk.FS, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.folder != nil {
+	if s.listed {
 		return s.folder, nil
 	}
-	folder, err := s.open()
+	if s.folder == nil {
+		folder, err := s.open()
+		if err != nil {
+			return nil, err
+		}
+		s.folder = folder
+	}
+	names, err := s.folder.List()
 	if err != nil {
 		return nil, err
 	}
-	s.folder = folder
-	names, err := folder.List()
 	for _, name := range names {
 		var k Key
 		if _, err := fmt.Sscanf(name, nameFormat, &k.After, &k.Interval); err == nil && name == nameOf(k) {
-			s.list(k, sizeOf(folder, name))
+			s.list(k, sizeOf(s.folder, name))
 		}
 	}
-	return folder, err
+	s.listed = true
+	return s.folder, nil
 }
 
 func sizeOf(folder disk.FS, name string) int64 {
