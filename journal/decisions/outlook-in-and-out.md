@@ -51,7 +51,7 @@ The error is about 20 MW in 5,500, where a real forecast of load misses by 1 to 
 
 ## Smaller choices
 
-- **The same function as the bid.** `Store.Advisory` shares `makeBid` with `Open`, and works on a copy of the store. Ramps and stores need no code, since the second agent's dispatch in force is the advisory one before.
+- **The same function as the bid.** `Store.Advisory` shares `makeBid` with `Open`, and works on a copy of the store. It takes 0.3 ms an interval for a region of 175 buses, and 36 ms for 16,000, with none of that under the store's lock. Ramps and stores need no code, since the second agent's dispatch in force is the advisory one before.
 - **`wait_for_inputs` is passed over.** An operator whose feed is just in time would otherwise be absent from every outlook.
 - **The newest advice for each interval, and not the newest outlook.** Otherwise a shortage 50 minutes off would vanish at each dispatch, until the next outlook got that far, and its alert would flap.
 - **`verify` fails on advice unless it is asked for.** A script that runs `verify && apply` must not be handed any. The figures are also one level down in the document, for programs that check nothing.

@@ -30,7 +30,7 @@ type BidSettings struct {
 	PrivateHeadroom bool `json:"private_headroom,omitempty"`
 	// SharePlans puts the inputs that were given ahead into the pool's outlook. Otherwise the region's last bid stands for them.
 	//
-	// With it the outlook foretold every shortage of an evening, and without it none. It is off because it shows everyone the
+	// With it the outlook foretold two of an evening's four shortages, or all with ShareOffers, and without it none. It is off because it shows everyone the
 	// region's load, outages and unit commitment up to an hour early. Turn it on unless those must stay secret until their
 	// time. See journal/decisions/outlook-in-and-out.md.
 	SharePlans bool `json:"share_plans,omitempty"`
