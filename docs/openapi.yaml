@@ -361,7 +361,7 @@ paths:
       summary: One advisory dispatch, with its signatures
       description: >-
         `tieline verify --advisory` checks the body as it is. With `Accept: application/octet-stream`, it is the
-        `Advice` of `docs/formats.md`. Without `after` it is the newest advice, and the interval must be one to come.
+        binary form of `docs/formats.md#advice`. Without `after` it is the newest advice, and the interval must be one to come.
       parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/after"}]
       responses:
         "200":

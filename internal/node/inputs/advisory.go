@@ -32,35 +32,19 @@ func (s *Store) Advisory(interval uint64) (data *grid.Region, dated uint64) {
 }
 
 // advised returns the inputs that stand for an interval in an outlook, and the interval that their loads date from.
+// No outlook reaches an amendment, so they are all for the present network.
 func (s *Store) advised(interval uint64) (offered grid.Inputs, dated uint64, known bool) {
+	if s.settings.SharePlans {
+		awaited, _ := s.awaited(interval)
+		return s.inForce(s.base, interval), s.dateOf(interval), len(awaited) == 0
+	}
 	last := s.lastBid()
-	planned := min(interval, s.lastOnPresentNetwork())
-	if s.settings.SharePlans && planned > last.Interval {
-		if awaited, _ := s.awaited(planned); len(awaited) > 0 {
-			return offered, 0, false
-		}
-		offered, dated = s.inForce(s.base, planned), s.dateOf(planned)
-		if planned == interval {
-			return offered, dated, true
-		}
-	} else if last.Interval != 0 && !last.Lost {
-		offered, dated = s.offeredIn(last.Interval, s.base), last.Dated
-	} else {
+	if last.Interval == 0 || last.Lost {
 		return offered, 0, false
 	}
-	offered.Telemetry, offered.Energy = nil, nil // these were measured as another interval opened
-	return offered, dated, true
-}
-
-// lastOnPresentNetwork is the last interval before an amendment changes the region's equipment. Later loads are for
-// other buses, and on the present ones they would not add up.
-func (s *Store) lastOnPresentNetwork() uint64 {
-	for _, t := range s.outlook.Coming {
-		if t.File != s.outlook.Present.File {
-			return t.From - 1
-		}
-	}
-	return grid.MaxID
+	offered = s.offeredIn(last.Interval, s.base)
+	offered.Telemetry, offered.Energy = nil, nil // these were measured as that interval opened
+	return offered, last.Dated, true
 }
 
 // Settings are those that the store goes by, which may be the vault's and not the folder's.

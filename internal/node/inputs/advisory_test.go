@@ -6,7 +6,6 @@ import (
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -70,21 +69,12 @@ func TestAdvisingFixesNothing(t *testing.T) {
 	a.ExpectLoads(2, false, 15, 22)
 }
 
-func TestLoadsForTheNextNetworkAreNotAdvisedOnThisOne(t *testing.T) {
-	a := withPlans(t, true)
-	split := TwoBuses()
-	split.Buses = append(split.Buses, grid.Bus{ID: 3})
-	a.Amend(inputs.Outlook{Present: TermsOf(TwoBuses(), 0), Coming: []inputs.Terms{TermsOf(split, 5)}})
-	a.Expect(a.Put(5, 0, grid.Inputs{Loads: []grid.Load{{Bus: 2, MW: 12}, {Bus: 3, MW: 10}}}), nil)
-	if data, dated := a.Advisory(5); dated != 2 || len(data.Buses) != 2 || data.Buses[1].LoadMW != 22 {
-		t.Errorf("it shows %+v, of interval %d", data, dated)
-	}
-}
-
 func TestARegionThatWouldSitOutAdvisesNothing(t *testing.T) {
-	a := withPlans(t, true)
-	a.SaveAnotherBid(2)
-	if data, _ := a.Advisory(3); data != nil || len(a.Status().Awaited) == 0 {
-		t.Errorf("it awaits %v, and shows %+v", a.Status().Awaited, data)
+	for _, shares := range []bool{true, false} {
+		a := withPlans(t, shares)
+		a.SaveAnotherBid(2)
+		if data, _ := a.Advisory(3); data != nil || len(a.Status().Awaited) == 0 {
+			t.Errorf("it awaits %v, and shows %+v", a.Status().Awaited, data)
+		}
 	}
 }

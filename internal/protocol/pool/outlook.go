@@ -70,3 +70,8 @@ func (s Settings) checkOutlook() error {
 	}
 	return nil
 }
+
+// HasHadOutlook reports whether any roster asks for one.
+func (p *Pool) HasHadOutlook() bool {
+	return slices.ContainsFunc(p.rosters, func(r *Roster) bool { return r.Settings.Outlook > 0 })
+}
