@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/node/outbox"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -17,16 +18,31 @@ import (
 
 // An alibi is what that goroutine needs of the loop.
 type alibi struct {
-	mu    sync.Mutex
-	began time.Time // the loop's present turn, or zero while it sleeps
-	word  message.Busy
-	links []*link // none unless the agent is the speaker of a region with a standby
+	mu     sync.Mutex
+	began  time.Time                       // the loop's present turn, or zero while it sleeps
+	sentAt [pool.MaxReplicas + 1]time.Time // when the loop last sent each replica anything
+	word   message.Busy
+	links  []*link // none unless the agent is the speaker of a region with a standby
 }
 
-func (a *alibi) begin(now time.Time) {
+func (a *alibi) begin() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.began = now
+	a.began = time.Now()
+}
+
+func (a *alibi) end() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.began = time.Time{}
+}
+
+func (a *alibi) noteSent(envelopes []message.Envelope) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, e := range envelopes {
+		a.sentAt[e.To.ID] = time.Now()
+	}
 }
 
 // noteAlibi follows each step of the machine.
@@ -62,7 +78,8 @@ func (n *agentNode) giveAlibi() {
 	if !a.began.IsZero() {
 		step = time.Since(a.began)
 	}
-	if step < agentTick && !n.traffic.isBacklogged() {
+	backlogged := limits.TransferTime(n.traffic.queuedBytes()) >= limits.Heartbeat
+	if step < agentTick && !backlogged {
 		return
 	}
 	if sync, longest := n.syncs.lasted(); !limits.TimingOf(n.pool.Load().Current()).Excuses(step, sync, longest) {
@@ -70,6 +87,8 @@ func (n *agentNode) giveAlibi() {
 	}
 	frame := message.Encode(&a.word)
 	for _, l := range a.links {
-		l.Post(frame, outbox.RouteOf(&a.word))
+		if backlogged || time.Since(a.sentAt[l.party.ID]) >= 2*limits.Retry {
+			l.Post(frame, outbox.RouteOf(&a.word))
+		}
 	}
 }

@@ -29,6 +29,20 @@ func paired(seed uint64, regions int) Scenario {
 	return s
 }
 
+// eachSeed plays seed 1, or those of -seeds.
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
+	first, last := uint64(1), uint64(1)
+	if *seedsFlag != "" {
+		first, last = seeds(t, 0)
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
 // coversAllWithin demands that every interval is saved so soon, with nobody absent or named.
 func coversAllWithin(limit time.Duration) func(Scenario, *Result) error {
 	return func(s Scenario, r *Result) error {
@@ -129,36 +143,40 @@ func TestMixedFaultsWithStandbys(t *testing.T) {
 
 func TestOneLiarCausesNoMove(t *testing.T) {
 	t.Parallel()
-	liar := treachery("cries silence", pool.ReplicaRole, func(t traitor) plot {
-		claims := map[int]vault.Note{}
-		return func(p packet) []packet {
-			if p.Message == nil || p.To.IsReplica() {
-				return []packet{p}
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		liar := treachery("cries silence", pool.ReplicaRole, func(t traitor) plot {
+			claims := map[int]vault.Note{}
+			return func(p packet) []packet {
+				if p.Message == nil || p.To.IsReplica() {
+					return []packet{p}
+				}
+				if m, is := p.Message.(*vault.Receipt); is && len(m.Notes) > 0 {
+					claims[p.To.ID] = m.Notes[len(m.Notes)-1]
+				}
+				claim := claims[p.To.ID]
+				lie := &message.Watch{Claim: claim, Silent: true, Plea: &message.Plea{Run: claim.Run, Interval: t.w.referee.Committed() + 1}}
+				return []packet{p, {From: p.From, To: pool.Standby(p.To.ID), Message: lie}}
 			}
-			if m, is := p.Message.(*vault.Receipt); is && len(m.Notes) > 0 {
-				claims[p.To.ID] = m.Notes[len(m.Notes)-1]
-			}
-			claim := claims[p.To.ID]
-			lie := &message.Watch{Claim: claim, Silent: true, Plea: &message.Plea{Run: claim.Run, Interval: t.w.referee.Committed() + 1}}
-			return []packet{p, {From: p.From, To: pool.Standby(p.To.ID), Message: lie}}
+		})
+		s := paired(seed, 4)
+		s.Faults = []Fault{{At: Moment{Interval: 1}, Whom: Replicas(2), What: liar}}
+		if r := play(t, s, coversAllWithin(2*time.Second), movesAtMost(0)); r.Counts[string(machine.Rejected)] == 0 {
+			t.Error("no follower was shown the false plea")
 		}
 	})
-	s := paired(1, 4)
-	s.Faults = []Fault{{At: Moment{Interval: 1}, Whom: Replicas(2), What: liar}}
-	if r := play(t, s, coversAllWithin(2*time.Second), movesAtMost(0)); r.Counts[string(machine.Rejected)] == 0 {
-		t.Error("no follower was shown the false plea")
-	}
 }
 
 func TestAFlappingLinkCausesOneMove(t *testing.T) {
 	t.Parallel()
-	s := paired(1, 4)
-	for flap := range 12 {
-		at := Moment{Interval: 1, Message: "Decision", Delay: 40*time.Second + time.Duration(flap)*3*time.Second}
-		s.Faults = append(s.Faults, Fault{At: at, Whom: Agents(0), For: 2 * time.Second, What: Cut(Both)})
-	}
-	s.Intervals = 3
-	play(t, s, coversAllWithin(2*time.Second), movesAtMost(1))
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := paired(seed, 4)
+		for flap := range 12 {
+			at := Moment{Interval: 1, Message: "Decision", Delay: 40*time.Second + time.Duration(flap)*3*time.Second}
+			s.Faults = append(s.Faults, Fault{At: at, Whom: Agents(0), For: 2 * time.Second, What: Cut(Both)})
+		}
+		s.Intervals = 3
+		play(t, s, coversAllWithin(2*time.Second), movesAtMost(1))
+	})
 }
 
 func TestASpeakerThatCannotBidPleads(t *testing.T) {
@@ -218,26 +236,28 @@ func TestHandoversMissNothing(t *testing.T) {
 // The referee counts on all that it could sign for the other too.
 func TestFirstCopiesAndStandbysSaveNothingApart(t *testing.T) {
 	t.Parallel()
-	for _, withStandbys := range []bool{false, true} {
-		p := startJudged(t, paired(1, 4))
-		p.corrupt(pool.Replica(3))
-		mend := p.trouble(p.nodes...)
-		side := func(q pool.Party) bool {
-			return q.IsStandby() || q == pool.Replica(2) || q == pool.Replica(3) && withStandbys
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		for _, withStandbys := range []bool{false, true} {
+			p := startJudged(t, paired(seed, 4))
+			p.corrupt(pool.Replica(3))
+			mend := p.trouble(p.nodes...)
+			side := func(q pool.Party) bool {
+				return q.IsStandby() || q == pool.Replica(2) || q == pool.Replica(3) && withStandbys
+			}
+			p.weather = []*weather{{loss: 1, hits: func(from, to pool.Party) bool { return side(from) != side(to) }}}
+			p.untilDeadline(2)
+			if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.committed() > 1 }) {
+				t.Error("one side has committed interval 2")
+			}
+			p.weather = nil
+			mend()
+			p.idle(time.Second)
+			p.savesTheNext(1, p.replicas[0])
+			if p.checkBids(); p.result.Failure != nil {
+				t.Error(p.result.Failure)
+			}
 		}
-		p.weather = []*weather{{loss: 1, hits: func(from, to pool.Party) bool { return side(from) != side(to) }}}
-		p.untilDeadline(2)
-		if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.committed() > 1 }) {
-			t.Error("one side has committed interval 2")
-		}
-		p.weather = nil
-		mend()
-		p.idle(time.Second)
-		p.savesTheNext(1, p.replicas[0])
-		if p.checkBids(); p.result.Failure != nil {
-			t.Error(p.result.Failure)
-		}
-	}
+	})
 }
 
 func startJudged(t *testing.T, s Scenario) handPool {
@@ -253,66 +273,70 @@ func startJudged(t *testing.T, s Scenario) handPool {
 // Only replica 2 and the standbys hear of the amendment, while the others go on. Then all are lost that spoke for two regions.
 func TestEveryStandbyIsEnrolledDuringAPartition(t *testing.T) {
 	t.Parallel()
-	s := paired(1, 4)
-	s.Standbys = []int{}
-	p := startJudged(t, s)
-	ahead := func(q pool.Party) bool { return q.IsStandby() || q == pool.Replica(2) }
-	p.weather = []*weather{{loss: 1, hits: func(from, to pool.Party) bool { return ahead(from) != ahead(to) }}}
-	p.enrolStandbys(p.agents...)
-	p.reinstall(p.replicas[1])
-	p.savesTheNext(2, p.replicas[0])
-	if p.weather = nil; p.result.Failure != nil {
-		t.Fatal(p.result.Failure)
-	}
-	p.savesTheNext(2, p.replicas[0])
-	if slices.ContainsFunc(p.standbys, func(n *node) bool { return !n.agent.Status().Seated }) {
-		t.Fatal("a standby is not seated")
-	}
-	for _, n := range p.agents[:2] {
-		p.trouble(n)
-		p.stop(n, true)
-	}
-	p.savesTheNext(2, p.replicas[0])
-	if p.checkBids(); p.result.Failure != nil {
-		t.Error(p.result.Failure)
-	}
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := paired(seed, 4)
+		s.Standbys = []int{}
+		p := startJudged(t, s)
+		ahead := func(q pool.Party) bool { return q.IsStandby() || q == pool.Replica(2) }
+		p.weather = []*weather{{loss: 1, hits: func(from, to pool.Party) bool { return ahead(from) != ahead(to) }}}
+		p.enrolStandbys(p.agents...)
+		p.reinstall(p.replicas[1])
+		p.savesTheNext(2, p.replicas[0])
+		if p.weather = nil; p.result.Failure != nil {
+			t.Fatal(p.result.Failure)
+		}
+		p.savesTheNext(2, p.replicas[0])
+		if slices.ContainsFunc(p.standbys, func(n *node) bool { return !n.agent.Status().Seated }) {
+			t.Fatal("a standby is not seated")
+		}
+		for _, n := range p.agents[:2] {
+			p.trouble(n)
+			p.stop(n, true)
+		}
+		p.savesTheNext(2, p.replicas[0])
+		if p.checkBids(); p.result.Failure != nil {
+			t.Error(p.result.Failure)
+		}
+	})
 }
 
 // The old speaker's intent is confirmed. Its standby then takes over, and confirms a change. The leader hears only the old speaker.
 func TestALeaderThatKeepsTheOldSpeakerSavesNoBidThatLacksAConfirmedInput(t *testing.T) {
 	t.Parallel()
-	p := startJudged(t, paired(1, 4))
-	old, leader := p.agents[0], p.leader()
-	p.corrupt(leader.party)
-	p.trouble(old)
-	p.idle(p.pool.Current().Settings.Opening(2).Sub(epoch.Add(p.now)) - 3*time.Second)
-	sealedByOld := map[pool.Hash]bool{}
-	p.sever(func(pk packet) bool {
-		if m, is := pk.Message.(*message.Share); is && m.Sealed && pk.From == old.party {
-			sealedByOld[m.Header.Update] = true
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := startJudged(t, paired(seed, 4))
+		old, leader := p.agents[0], p.leader()
+		p.corrupt(leader.party)
+		p.trouble(old)
+		p.idle(p.pool.Current().Settings.Opening(2).Sub(epoch.Add(p.now)) - 3*time.Second)
+		sealedByOld := map[pool.Hash]bool{}
+		p.sever(func(pk packet) bool {
+			if m, is := pk.Message.(*message.Share); is && m.Sealed && pk.From == old.party {
+				sealedByOld[m.Header.Update] = true
+			}
+			switch name := message.Name(pk.Message); {
+			case name == "Detour" || name == "Report" && pk.From == old.other.party:
+				return true
+			case pk.From == old.party:
+				return pk.To != leader.party
+			case pk.To == old.party:
+				return pk.From != leader.party
+			}
+			return pk.To == leader.party && (pk.From == old.other.party || ofVault(message.Name(pk.Message)))
+		})
+		old.desk.held = false // so that it has no change to wait for
+		p.within(3*time.Second, func() bool { return old.other.desk.confirmed > old.desk.made })
+		if old.other.desk.confirmed <= old.desk.made || old.follows() {
+			t.Fatal("the two copies do not both speak before the opening")
 		}
-		switch name := message.Name(pk.Message); {
-		case name == "Detour" || name == "Report" && pk.From == old.other.party:
-			return true
-		case pk.From == old.party:
-			return pk.To != leader.party
-		case pk.To == old.party:
-			return pk.From != leader.party
+		p.reach(2, p.replicas...)
+		if !sealedByOld[p.outcomeAt(leader, 2).Digest()] {
+			t.Fatal("the old speaker's bid was not saved")
 		}
-		return pk.To == leader.party && (pk.From == old.other.party || ofVault(message.Name(pk.Message)))
+		if p.checkBids(); p.result.Failure != nil {
+			t.Error(p.result.Failure)
+		}
 	})
-	old.desk.held = false // so that it has no change to wait for
-	p.within(3*time.Second, func() bool { return old.other.desk.confirmed > old.desk.made })
-	if old.other.desk.confirmed <= old.desk.made || old.follows() {
-		t.Fatal("the two copies do not both speak before the opening")
-	}
-	p.reach(2, p.replicas...)
-	if !sealedByOld[p.outcomeAt(leader, 2).Digest()] {
-		t.Fatal("the old speaker's bid was not saved")
-	}
-	if p.checkBids(); p.result.Failure != nil {
-		t.Error(p.result.Failure)
-	}
 }
 
 // A follower's votes cost messages, and no round trip.

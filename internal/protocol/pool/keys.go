@@ -22,6 +22,8 @@ type Secret struct {
 	Seal  *musig.SecretKey   // dispatches; agents only
 
 	message ed25519.PrivateKey
+
+	firstHalf, secondHalf *bls.SecretKey // see RoundOf
 }
 
 // NewSecret draws a new generation of keys.
@@ -42,6 +44,9 @@ func SecretFromSeed(seed [32]byte) *Secret {
 		Round:   bls.NewSecretKey([32]byte(derive("round"))),
 		Seal:    musig.NewSecretKey([32]byte(derive("seal"))),
 		message: ed25519.NewKeyFromSeed(derive("message")),
+
+		firstHalf:  bls.NewSecretKey([32]byte(derive("standby/round/first"))),
+		secondHalf: bls.NewSecretKey([32]byte(derive("standby/round/second"))),
 	}
 }
 

@@ -50,9 +50,9 @@ func (s *Secret) RoundOf(v Voter) *bls.SecretKey {
 	case v.Halves == WholeVote:
 		return s.Round
 	case v.Party.IsStandby():
-		return bls.NewSecretKey([32]byte(deriveKey(s.Seed, "standby/round/second")))
+		return s.secondHalf
 	}
-	return bls.NewSecretKey([32]byte(deriveKey(s.Seed, "standby/round/first")))
+	return s.firstHalf
 }
 
 func (s *Secret) standbyKeys(poolName string, region int) *StandbyKeys {

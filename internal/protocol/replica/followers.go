@@ -18,7 +18,12 @@ type briefed struct {
 	round, certificate pool.Hash
 	lock               signed.Ballot
 	committed          uint64
+	rounds             int // of the open interval
 }
+
+// roundsOnTrust go to the followers without their certificates, which cost as much to check as a round does to sign.
+// A follower acts on no round, and needs those only to go on signing: see limits.MaxSignedInVainPerSecond.
+const roundsOnTrust = limits.MaxSignedInVainPerSecond / 2
 
 // briefFollowers has the leader send them whatever has become new in this step.
 func (c *retransmitter) briefFollowers() {
@@ -27,8 +32,11 @@ func (c *retransmitter) briefFollowers() {
 		return
 	}
 	was, now := c.briefed, briefed{round: c.briefed.round, lock: it.asked, committed: it.number - 1}
+	if now.committed == was.committed {
+		now.rounds = was.rounds
+	}
 	var news []message.Message
-	if it.certificate != nil && !it.certificate.Header.Final {
+	if now.rounds > roundsOnTrust && it.certificate != nil && !it.certificate.Header.Final {
 		now.certificate = it.certificate.Header.Digest()
 	}
 	if now.certificate != was.certificate && !now.certificate.IsZero() {
@@ -36,6 +44,7 @@ func (c *retransmitter) briefFollowers() {
 	}
 	if rd := it.roundStore.Latest(c.turns.Turn()); rd != nil && rd.Content() != nil && rd.Digest != was.round {
 		now.round, news = rd.Digest, append(news, outlineOf(rd))
+		now.rounds++
 	}
 	if now.lock != was.lock && it.lock != nil && it.lock.Ballot() == now.lock {
 		news = append(news, it.lock)

@@ -27,7 +27,7 @@ type lookout struct {
 type vigil struct {
 	run     uint64
 	heardAt time.Duration
-	busyAt  time.Duration
+	waits   bool // it has said so since it was last told anything
 
 	plea                  *message.Plea // which only the follower checks
 	pleadsSince, pleadsAt time.Duration
@@ -62,16 +62,18 @@ func (o *lookout) heard(from pool.Party, m message.Message) {
 	v, _ := o.vigil(from.ID)
 	now, run := o.clock.Running, o.linkTo(from).agentStatus.Run
 	if busy, is := m.(*message.Busy); is && busy.Run == v.run {
-		run, v.busyAt = busy.Run, now
+		run, v.waits = busy.Run, true
 	}
 	if run != 0 && run == v.run {
 		v.heardAt = now
+		status, is := m.(*message.AgentStatus)
+		v.waits = v.waits || is && status.Interval == o.it.number && status.AgeMs >= limits.Retry.Milliseconds()
 	}
 	if plea, is := m.(*message.Plea); is && plea.Run == v.run {
 		if v.plea == nil || now-v.pleadsAt > pleaLasts {
 			v.pleadsSince = now
 		}
-		v.plea, v.pleadsAt = plea, now
+		v.plea, v.pleadsAt, v.waits = plea, now, true
 	}
 }
 
@@ -91,13 +93,12 @@ func (o *lookout) step(vaultPaused func() bool) {
 		}
 		watch := message.Watch{Claim: claim, Silent: o.clock.Since(v.heardAt) >= wait}
 		watch.Plea = v.standingPlea(o.clock.Running, it)
-		busy := v.busyAt != 0 && o.clock.Since(v.busyAt) <= 2*limits.Retry
-		o.tell(pool.Agent(region), watch, busy)
-		o.tell(standby.Party, watch, busy)
+		o.tell(pool.Agent(region), watch, v)
+		o.tell(standby.Party, watch, v)
 	}
 }
 
-func (o *lookout) tell(to pool.Party, watch message.Watch, busy bool) {
+func (o *lookout) tell(to pool.Party, watch message.Watch, v *vigil) {
 	l := o.linkTo(to)
 	run := l.agentStatus.Run
 	if !l.connected {
@@ -105,8 +106,8 @@ func (o *lookout) tell(to pool.Party, watch message.Watch, busy bool) {
 	}
 	if run != 0 && run >= watch.Claim.Run {
 		// A speaker that hears nothing pleads. So one that is kept waiting in an interval is told that it still speaks.
-		waits := l.agentStatus.Interval == o.it.number && l.agentStatus.AgeMs >= limits.Retry.Milliseconds()
-		if (waits || busy) && l.watch.Due(o.clock.Running, 2*limits.Retry) {
+		if v.waits && l.watch.Due(o.clock.Running, 2*limits.Retry) {
+			v.waits = false
 			o.out.Post(o.it.swap(to), &message.Watch{Claim: watch.Claim})
 		}
 		return
