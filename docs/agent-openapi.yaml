@@ -501,6 +501,7 @@ components:
             An answer waits up to the pool's patience for that, and a stream asks each second.
             `in_force` was then truly saved, but may have been replaced.
         connected: {type: boolean, description: It has links to a majority of replicas now.}
+        role: {type: string, enum: [speaker, follower], description: "In a region with a standby, whether this copy takes the inputs and bids."}
         in_force: {$ref: "#/components/schemas/InForce"}
         latest:
           type: object
@@ -680,6 +681,7 @@ components:
         region: {$ref: "#/components/schemas/Dispatch/properties/region"}
         caught_up: {$ref: "#/components/schemas/Dispatch/properties/caught_up"}
         connected: {$ref: "#/components/schemas/Dispatch/properties/connected"}
+        role: {$ref: "#/components/schemas/Dispatch/properties/role"}
         in_force: {$ref: "#/components/schemas/Dispatch/properties/in_force"}
         latest: {$ref: "#/components/schemas/Dispatch/properties/latest"}
         open_interval: {$ref: "#/components/schemas/Dispatch/properties/open_interval"}

@@ -54,7 +54,7 @@ func TestAStandbyTakesOverByItselfAndHandsBack(t *testing.T) {
 		if err := p.operator(4).PutInputs(t.Context(), 6, p.outage()); !errors.Is(err, inputs.ErrHeld) {
 			t.Fatalf("a follower answers a request with %v", err)
 		}
-		if d := p.dispatch(4); d.InForce == nil || !d.CaughtUp {
+		if d := p.dispatch(4); d.InForce == nil || !d.CaughtUp || d.Role != "follower" {
 			t.Fatalf("the follower serves no set points: %+v", d)
 		}
 		p.until("the standby spoke", speaks(second))

@@ -37,7 +37,11 @@ func (f *fault) needsLeader() bool {
 // targets resolves whom a fault hits, as of now.
 func (s *stage) targets(f *fault, leader int) (targets []pool.Party) {
 	for _, region := range f.Agents {
-		targets = append(targets, pool.Agent(region))
+		if s.options.strikesStandbys {
+			targets = append(targets, pool.Standby(region))
+		} else {
+			targets = append(targets, pool.Agent(region))
+		}
 	}
 	switch {
 	case len(targets) > 0 || f.Replica == 0:

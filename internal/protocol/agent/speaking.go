@@ -21,7 +21,7 @@ type speaking struct {
 	silences [pool.MaxReplicas + 1]silence
 	plea     message.Plea  // the newest that has been verified
 	ordered  bool          // see TakeOver
-	failedIn uint64        // the last interval in which it had a feed, and yet had to plead
+	failedIn uint64        // the last interval in which it had a feed and links, and yet had to plead
 	heardAt  time.Duration // when any replica last sent anything
 	freeAt   time.Time     // when its last long step, sync or interval ended
 	plead    timer.Timer
@@ -129,7 +129,7 @@ func (a *Agent) plead() {
 	if !a.isPaired() || a.follows() || !a.cannotBid() || !s.plead.Due(a.clock.Running, limits.Retry) {
 		return
 	}
-	if a.isFed() {
+	if hears := a.clock.Since(s.heardAt) < limits.TimingOf(a.pool.Current()).Takeover(); hears && a.isFed() {
 		s.failedIn = a.inbox.number
 	}
 	a.line.broadcast(a.signer.Plead(a.vault.writer.Run(), a.inbox.number))

@@ -30,6 +30,7 @@ function state(d, answers) {
     [f?.absent, 'bad', 'Absent', f?.covered > 0 ? `Left out, and held at the set points of interval ${f.covered}` : 'Left out, and never dispatched as now enrolled'],
     [f?.carried_over, 'warn', 'Carried over', [`Interval ${d.latest?.interval} was refused: `, foreign(d.latest?.reason ?? '')]],
     [f?.stale, 'warn', 'Stale inputs', f?.inputs > 0 ? `Dispatched on the inputs of interval ${f.inputs}` : 'Dispatched on the base case: no inputs have been given'],
+    [d.role === 'follower', 'good', 'Fresh', f && `This copy follows, and the other bids; opened ${duration(now() - Date.parse(f.opened))} ago`],
     [true, 'good', 'Fresh', f && `Sealed by this agent; opened ${duration(now() - Date.parse(f.opened))} ago`],
   ].find(([applies]) => applies).slice(1);
 }
