@@ -90,17 +90,23 @@ func (e *Equivalent) Gains(lines Lines) (g Gains) {
 			g.RadPerMW = max(g.RadPerMW, dense.Largest(angles[bus]))
 		}
 	}
-	shares := make([]float64, len(e.Buses))
-	g.ByLine = make([]float64, len(lines))
-	for i, l := range lines {
-		if slices.ContainsFunc(l.Terms, func(t Term) bool { return t.Bus >= len(shares) }) {
+	for _, l := range lines {
+		if slices.ContainsFunc(l.Terms, func(t Term) bool { return t.Bus >= len(e.Buses) }) {
 			return endless
 		}
-		if len(l.Terms) > 0 {
-			fillShares(shares, l.Terms, factor, angles)
-			g.ByLine[i] = max(0, slices.Max(shares)-slices.Min(shares)-1)
-			g.Excess += g.ByLine[i]
+	}
+	g.ByLine = make([]float64, len(lines))
+	dense.InRuns(len(lines), len(e.Buses)*len(e.Buses)/4, func(from, to int) {
+		shares := make([]float64, len(e.Buses))
+		for i := from; i < to; i++ {
+			if len(lines[i].Terms) > 0 {
+				fillShares(shares, lines[i].Terms, factor, angles)
+				g.ByLine[i] = max(0, slices.Max(shares)-slices.Min(shares)-1)
+			}
 		}
+	})
+	for _, excess := range g.ByLine {
+		g.Excess += excess
 	}
 	return g
 }

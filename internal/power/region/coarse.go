@@ -2,6 +2,7 @@ package region
 
 import (
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
@@ -16,6 +17,19 @@ const (
 	manyColumns  = 64          // fewer are not worth any loss of digits
 	coarsestStep = 1.0 / 65536 // of a shift factor: 0.015 MW for each 1,000 that are taken
 )
+
+// aggregates are those of a state's pools, without their effects on rooms and requirements. Each takes a solve of the whole region.
+func (r *Region) aggregates(s *state, prices []float64) (bids []model.Bid) {
+	const entryNs = 5
+	bids = slices.Grow(bids, len(s.pools))[:len(s.pools)]
+	dense.InRuns(len(bids), entryNs*r.Network.Factor().Size(), func(from, to int) {
+		for k := from; k < to; k++ {
+			bids[k] = r.aggregate(s.pools[k], s.monitored)
+		}
+	})
+	r.coarsen(bids, s, prices)
+	return bids
+}
 
 // coarsen rounds the shift factors of a state's aggregates.
 func (r *Region) coarsen(aggregates []model.Bid, s *state, prices []float64) {
