@@ -16,6 +16,7 @@ func (n *agentNode) takesOverUnasked(found inputs.Setup) bool {
 // settings and region.json. Only the withdrawn tokens reach its folder before it speaks, when chooseSetup decides anew.
 func (n *agentNode) followVault(stored map[string][]byte) {
 	found := inputs.PreviewOf(stored)
+	n.spool.Follow(found.Sources())
 	if found.Generation == n.setup.followed {
 		return
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -14,6 +15,8 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // pairedPool has saved two intervals, and region 4's standby votes.
@@ -142,5 +145,54 @@ func TestARotationDoesNotDropAStandbyUnawares(t *testing.T) {
 			t.Error("an enrolment from an old pool.json has no standby")
 		}
 		must(admin.Rotate(first.Dir, admin.RotateOptions{NoStandby: true}))
+	})
+}
+
+func TestAFollowersFileCountsOnlyIfItCameAfterTheSpeakersLast(t *testing.T) {
+	longtest.Medium(t)
+	for name, wantMW := range map[string]float64{"before": 2, "after": 1} {
+		fakeclock.Run(t, name, func(t *testing.T) {
+			p := &editedPool{testPool: newPool(t, pool.Settings{StartMs: time.Now().Add(5 * time.Second).UnixMilli(), PeriodMs: 20_000, DeadlineMs: 20_000, MaxAbsent: 1})}
+			p.startAll()
+			p.await(1)
+			second := p.addStandby()
+			p.await(2)
+			bus := p.party(agent4).Region.Buses[0]
+			write := func(to *Agents, mw float64) {
+				rows := fmt.Sprintf("interval,bus,mw\n9,%d,%g\nend\n", bus.ID, mw)
+				writeNow(filepath.Join(to.nodes[0].party.InputsDir(), "loads.csv"), []byte(rows))
+				time.Sleep(10 * time.Second)
+			}
+			if name == "before" {
+				write(second, 1)
+			}
+			write(p.agents[4], 2)
+			if name == "after" {
+				write(second, 1)
+			}
+			p.stop(agent4)
+			p.turnTo(second)
+			if loads := must(p.operator(4).Inputs(t.Context(), 9)).InForce.Loads; len(loads) != 1 || loads[0].MW != wantMW {
+				t.Error(loads)
+			}
+		})
+	}
+}
+
+func TestAStandbyBidsAModelThatWasEnrolledWhileItFollowed(t *testing.T) {
+	longtest.Medium(t)
+	fakeclock.Test(t, func(t *testing.T) {
+		p, second := pairedPool(t)
+		party, path := p.party(agent4), filepath.Join(t.TempDir(), "new.json")
+		wider := party.Region.Clone()
+		wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: wider.Buses[0].ID})
+		wider.Buses[0].LoadMW += 7
+		check(folder.WriteRegion(path, wider))
+		check(folder.SavePool(party.PoolPath(), p.replicas[1].Pool()))
+		p.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true})), 4)
+		p.expectBid(0)
+		p.stop(agent4)
+		p.turnTo(second)
+		p.expectBid(7)
 	})
 }
