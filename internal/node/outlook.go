@@ -31,10 +31,6 @@ type outlook struct {
 	feeds map[pool.Party]*feed
 }
 
-// quietShare is the part of each period, before the opening, that is kept free of outlooks. In five minutes that is
-// 30 s, in which the slowest line drains all that a link can have in flight.
-const quietShare = 10
-
 // These are why an outlook ends.
 var (
 	errOutlookOver  = errors.New("it is complete")
@@ -45,9 +41,7 @@ var (
 
 // beginOutlook runs one until its time is up. run must return once the outlook's context has ended.
 func (h *host) beginOutlook(ctx context.Context, terms signer.Outlook, now time.Time, run func(*outlook) error) {
-	settings := terms.Pool.Current().Settings
-	next := settings.Opening(terms.Base.Interval + 1)
-	left := next.Sub(now) - next.Sub(settings.Opening(terms.Base.Interval))/quietShare
+	left := terms.Pool.Current().OutlookEnds().Sub(now)
 	if left <= 0 {
 		return
 	}

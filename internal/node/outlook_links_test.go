@@ -57,7 +57,7 @@ func TestAnOutlookThatCannotFinishEndsBeforeTheOpeningOrAtAnAmendment(t *testing
 		o := p.replicas[1].outlook.Load()
 		<-o.ctx.Done()
 		settings := o.Pool.Current().Settings
-		if left := time.Until(settings.Opening(2)); left < time.Duration(settings.PeriodMs)*time.Millisecond/quietShare || o.reached.Load() == o.Last {
+		if left := time.Until(settings.Opening(2)); left < time.Duration(settings.PeriodMs)*time.Millisecond/10 || o.reached.Load() == o.Last {
 			t.Errorf("it has reached interval %d, and ended %v before the opening", o.reached.Load(), left)
 		}
 

@@ -32,6 +32,7 @@ func (a *Agent) Outlook(inputs func(o signer.Outlook, interval uint64) (data *gr
 	second.decision, second.dossier.proofs, second.vault.writing = a.decision, a.dossier.proofs, true
 	second.turns.Follow(a.latest(), &second.out)
 	second.nextInterval()
+	second.line.described, second.line.linesBytes = a.line.described, a.line.linesBytes
 	a.region.sow(second.region)
 	return second, terms
 }

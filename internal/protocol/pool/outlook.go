@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tieline.dev/tieline/internal/wire"
 )
@@ -60,6 +61,15 @@ func (p *Pool) Advisory(b Base) (*Pool, error) {
 
 // IsAdvisory reports whether the roster is that of an outlook.
 func (r *Roster) IsAdvisory() bool { return r.Settings.advisory }
+
+// quietShare is the part of each period, before the opening, that is kept free of outlooks. In five minutes that is
+// 30 s, in which the slowest line drains all that a link can have in flight.
+const quietShare = 10
+
+// OutlookEnds is when all work under an outlook's roster must be over.
+func (r *Roster) OutlookEnds() time.Time {
+	return r.Settings.Opening(r.FirstInterval).Add(-time.Duration(r.Settings.PeriodMs) * time.Millisecond / quietShare)
+}
 
 func (s Settings) checkOutlook() error {
 	switch {

@@ -12,7 +12,7 @@ import (
 //
 //   - A signer hands out one for each dispatch, and only for a dispatch that cannot have been saved before it rejoined.
 //     An earlier run of the party therefore never saw that dispatch saved.
-//   - An agent's signer also must have sealed that dispatch. The nonce for that was only ever in the memory of
+//   - An agent's signer knows that because it has sealed the dispatch. The nonce for that was only ever in the memory of
 //     one run of one copy, so this holds for a region with a standby too, and whoever lies.
 //
 // An outlook's signer signs only what names its roster, and never a report that discloses a region's data.
@@ -44,12 +44,12 @@ func (s *Signer) outlook(random io.Reader) (Outlook, Config, bool) {
 	}
 	o := Outlook{Base: pool.Base{Roster: roster.Hash, Interval: s.latest.Last(), Dispatch: s.latest.Digest()}}
 	o.Last = o.Base.Interval + uint64(roster.Settings.Outlook)
-	for o.Last > o.Base.Interval && s.pool.At(o.Last).Current() != roster { // an amendment is scheduled
+	for s.pool.At(o.Last).Current() != roster { // an amendment is scheduled, for later than the open interval
 		o.Last--
 	}
 	var err error
 	o.Pool, err = s.pool.Advisory(o.Base)
-	return o, Config{ID: s.self.ID, Pool: o.Pool, Keys: s.keys, Random: random}, err == nil && o.Last > o.Base.Interval
+	return o, Config{ID: s.self.ID, Pool: o.Pool, Keys: s.keys, Random: random}, err == nil
 }
 
 // Outlook returns the agent's signer for the outlook that follows the newest outcome, or nil.
