@@ -1,7 +1,6 @@
 package model
 
 import (
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -93,9 +92,7 @@ func (s StandIn) Injecting(busMW []float64) *StandIn {
 	dense.AddScaled(s.InjectionsMW, 1, boundaryMW)
 	for i := range s.LineLimits {
 		g := &s.LineLimits[i]
-		mw := lineMW(g.Branch)
-		g.LowMW -= mw
-		g.HighMW = max(g.HighMW-mw, math.Nextafter(g.LowMW, math.Inf(1)))
+		g.Hold(lineMW(g.Branch))
 	}
 	return &s
 }

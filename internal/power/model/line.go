@@ -19,6 +19,8 @@ type Limit struct {
 	Branch        int
 	LowMW, HighMW float64
 	Terms         []Term // ascending by Bus; they sum to zero in each piece
+
+	lostMW float64 // what the bounds have too few digits for, of a stand-in's held flow: up to 0.06 W if the line has no rating
 }
 
 // A Term is the flow that one radian at a boundary bus drives through a line.
@@ -26,7 +28,15 @@ type Term = contingency.Term
 
 // HeldMW is the part of a limited line's flow that the boundary's angles do not cause. A line limit's
 // bounds are the line's rating either way, less that. For a line that a report monitors it is 0.
-func (l *Limit) HeldMW() float64 { return -(l.LowMW + l.HighMW) / 2 }
+func (l *Limit) HeldMW() float64 { return -(l.LowMW+l.HighMW)/2 + l.lostMW }
+
+// Hold adds to the held flow, and keeps all its digits. Lines in series must carry the same flow, or their limits are no twins.
+func (l *Limit) Hold(mw float64) {
+	heldMW := l.HeldMW() + mw
+	l.LowMW -= mw
+	l.HighMW = max(l.HighMW-mw, math.Nextafter(l.LowMW, math.Inf(1))) // a tiny rating must not round to none
+	l.lostMW = heldMW + (l.LowMW+l.HighMW)/2
+}
 
 // RatingMW is the line's rating, either way.
 func (l *Limit) RatingMW() float64 { return (l.HighMW - l.LowMW) / 2 }
@@ -138,7 +148,7 @@ func (lines Lines) ValidateSheet(e *Equivalent) error {
 		if err := lines[i].Validate(); err != nil {
 			return err
 		}
-		limits[i] = Limit{lines[i].Branch, -1, 1, lines[i].Terms}
+		limits[i] = Limit{Branch: lines[i].Branch, LowMW: -1, HighMW: 1, Terms: lines[i].Terms}
 	}
 	return ValidateLimits(limits, e)
 }

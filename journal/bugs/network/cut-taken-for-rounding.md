@@ -9,4 +9,6 @@ If that stand-in had been [cut](../../decisions/cuts.md), it added back the cut'
 
 **Fix.** `RoundedOffMW` adds the cuts to the injections. That costs nothing.
 
-**Test.** `TestACutIsNotTakenForRounding`
+That function has since gone, with [the rounding itself](held-twins-that-differ.md).
+
+**Test.** `TestHeldLinesInSeriesCarryOneFlowWhateverTheirRatings`

@@ -11,7 +11,7 @@
 | cause | fix, under format 4 |
 | --- | --- |
 | The factor came from the equivalents, and magnifies their rounding. | The central solve works out any factor over 100 from all the regions' lines, with 32 digits (`contingency/whole_grid.go`). A round of bids that prices one counts as a close call. |
-| A held line's limit rounds its flow to 0.06 W, if it has no rating. | Above a factor of 10,000 the central solve adds back what that lost. |
+| A held line's limit rounds its flow to 0.06 W, if it has no rating. | Above a factor of 10,000 the central solve adds back what that lost. [Now nothing is lost](held-twins-that-differ.md). |
 
 That price of $32 billion is now right to the cent, and the miss of $800 is $0.012. Of 2,056 dispatches of small grids that were tuned to within 10⁻³ to 10⁻⁷ of resonance, 11 were wrong.
 The first fix left 8, and both leave 4, which are two grids whose outage is not guarded against. The same number of intervals fail as before.

@@ -161,11 +161,11 @@ func TestAClaimCannotShadeAFlowThatOthersCheckTheirPairsBy(t *testing.T) {
 		iv := p.solve(t, data)
 		claim, outline := *iv.regions[1].Claim(iv.final), data[0].Outline()
 		basedOn, slice := iv.inputs[iv.final-1][0].Report, &iv.updates[iv.final-1].Slices[0]
-		if len(claim.StandIn.Screened.Rests) != 1 {
-			t.Fatalf("the line has no rating, so its stand-in should need a rest: %v", claim.StandIn.Screened.Rests)
+		if len(claim.StandIn.Screened.Rests) != 0 {
+			t.Fatalf("the line's limit has all the digits of its flow, so its stand-in should need no rest: %v", claim.StandIn.Screened.Rests)
 		}
 		claim.StandIn = reopened(t, claim.StandIn)
-		claim.StandIn.Screened.Rests[0].FlowMW += 2e-10
+		claim.StandIn.Screened.Rests = []model.Meter{{Branch: data[0].Lines[0].ID, FlowMW: 2e-10}}
 		if region.CheckFollows(claim, basedOn, slice) == nil {
 			t.Error("the stand-in follows from the round")
 		}

@@ -42,7 +42,7 @@ type whole struct {
 	slips      slips
 	cascade    cascade
 	spacing    spacing
-	refined    refined
+	refined    *contingency.WholeGrid // nil until the solve meets a large factor
 }
 
 // A wholeFlow is a branch's: what the angles drive through it, and the rest.
@@ -281,7 +281,7 @@ func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW sparse.Wide) {
 	highMW.Coarse = s.HighMW + s.RelaxationMW(w.market.RelaxationMW)
 	for _, part := range s.Parts {
 		branch := w.branches[part.Branch]
-		highMW = highMW.Minus(sparse.Wide{Coarse: branch.fixedMW, Fine: w.refined.restMW(part)}.Times(part.Weight))
+		highMW = highMW.Minus(sparse.Wide{Coarse: branch.fixedMW}.Times(part.Weight))
 		if line := w.slips.lines[part.Branch]; line != nil {
 			highMW = highMW.Minus(line.mw.Times(part.Weight))
 		}
