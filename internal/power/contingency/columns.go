@@ -1,10 +1,8 @@
 package contingency
 
 import (
-	"runtime"
 	"slices"
 
-	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 )
 
@@ -140,13 +138,4 @@ func (m *mixer) mixTile(tile int, rows dense.Matrix, length int) dense.Matrix {
 	weights, out := dense.Matrix{Cells: m.weights, Stride: linesAtOnce}, dense.Matrix{Cells: m.sums, Stride: rows.Stride}
 	dense.AddProducts(out, weights.From(0, tile*dense.TileRows), rows, len(m.weights)/linesAtOnce, dense.Padded(length))
 	return out
-}
-
-// spread calls do for each number below n. The calls may be very unequal, and none may depend on another.
-func spread(n int, do func(i int)) {
-	const tasksEach, most = 4, 16
-	_ = parallel.Each(n, min(n/tasksEach, most, runtime.GOMAXPROCS(0)), func(i int) error {
-		do(i)
-		return nil
-	})
 }

@@ -14,18 +14,30 @@
 // where coupling and self are the flows with the boundary's angles held. Coupling is zero
 // unless both lines are inside one region. So the pairs divide in two:
 //
-//   - A region screens its lines against the loss of its own lines (own.go), and lists the fullest
-//     pairs in the [Note] that goes with each report. It keeps no table of them: see factors.go and tally.go.
-//   - The replicas screen every other pair (screener.go), from each region's sheet of [Line]s
-//     and the local flows in its notes. They keep a list of the regions that are near to each line
-//     (near.go), which outlasts a switching (switching.go).
+//   - A region screens its lines against the loss of its own lines, and lists the fullest
+//     pairs in the [Note] that goes with each report.
+//   - The replicas screen every other pair, from each region's sheet of [Line]s and the local flows in its notes.
 //
-// Nobody has to trust the replicas. At the seal, each region's branches are checked against
-// every outage in the pool, by its agent or by its auditors (brief.go, audit.go). Far outages
-// are ruled out by a bound, so only a few need to be shown.
+// Nobody has to trust the replicas. At the seal, each region's branches are checked against every outage in the pool,
+// by its agent or by its auditors. Far outages are ruled out by a bound, so its [Brief] need show only a few.
 //
-// A named contingency loses several branches (named.go, graph.go), and perhaps units (pickup.go, fleet.go). The replicas work it
-// out from the regions' [Part]s, and screen every line against it (faults.go). A brief's [Docket] lets each region do the same
-// for its own lines (docket.go). Both search as exposure.go, search_home.go and search_units.go do. The reach rules out
-// far contingencies that lose only branches, and levers.go those that lose units. See tame_trip.go and lift.go for those that open a breaker.
+// A named contingency loses several branches, and perhaps units. It is worked out from the regions' [Part]s.
+// The replicas screen every line against it, and a brief's [Docket] lets each region do the same for its own.
+//
+// # The check
+//
+// An auditor of the seal reads these, in order:
+//
+//   - The network: skeleton.go, trails.go, branch.go, patch.go, view.go and pair.go.
+//   - A region's own pairs: inside.go, survey.go, factors.go and own.go, and held.go if it is absent.
+//   - Other single outages: reach.go, brief.go, audit.go, audit_check.go and audit_shown.go.
+//   - A named contingency: part.go, fault.go, graph.go, trip.go and event.go. If it loses units, also pickup.go,
+//     fleet.go and levers.go. If it opens a breaker, also tame_trip.go, lift.go and wide_trip.go.
+//   - The check of those: docket.go, docket_open.go, docket_check.go, exposure.go, search.go and shortlist.go.
+//
+// # The replicas' search
+//
+// The files whose names begin with screen hold the [Screener], and all that it keeps from one round or network to the next.
+// No other file uses any of that, so an auditor of the seal may skip them. A replica also makes each region's check for
+// itself, and lends it those figures only through aide.go.
 package contingency

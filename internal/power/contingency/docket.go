@@ -17,7 +17,7 @@ import (
 // A contingency is local if one region has all its members, and otherwise shared. Replicas that lie could give each region
 // another account of a shared one. So the dispatch also commits to those by number, which leaves room for only one account.
 //
-// This file has the message. The replicas make it in docket_make.go, and a region checks it in docket_open.go and docket_check.go.
+// This file has the message. The replicas make it in screen_docket.go, and a region checks it in docket_open.go and docket_check.go.
 
 // A kind says by which bound a contingency is ruled out. Each region has a list of each kind.
 type kind int
@@ -233,3 +233,6 @@ func (e *Entry) Code(c *wire.Coder) {
 		c.Fixed(e.Digest[:])
 	}
 }
+
+// ruledOut is harmless for a named contingency.
+func ruledOut(g Grade, feared float64) bool { return g != unbounded && harmless(g, feared) }

@@ -49,7 +49,7 @@ func (n *namedAudit) takeOwn(run []numberedPart) error {
 		if s := n.docket.shared(own.number); s != nil {
 			parts = slices.Insert(slices.Clone(s.Others), s.placeOf(n.regionIndex), parts[0])
 		}
-		accounts[i] = account{own.number, parts, n.screener.filedWith(own.number, parts)}
+		accounts[i] = account{own.number, parts, n.filedWith(own.number, parts)}
 	}
 	if err := n.workOut(accounts); err != nil {
 		return err
@@ -133,17 +133,6 @@ func (n *namedAudit) fileAfresh(number int, parts []Part) (*filed, error) {
 		return nil, fmt.Errorf("what survives named contingency %d is not shown", number)
 	}
 	return f.file(parts), nil
-}
-
-// filedWith returns a contingency of a replica's last briefs, if that has these very parts. c may be nil.
-func (c *Screener) filedWith(number int, parts []Part) *filed {
-	if c == nil || c.briefed == nil {
-		return nil
-	}
-	if own := c.briefed.all[number-1]; own != nil && slices.EqualFunc(own.carrying, parts, Part.equal) {
-		return own
-	}
-	return nil
 }
 
 // checkOwnLists is what makes them true for every other region.
@@ -230,7 +219,7 @@ func (n *namedAudit) eachPair(toleranceFactor float64, do visit) (err error) {
 	}
 	scheduled, published := n.searchAt(0, n.Give, once), n.searchAt(1, n.Give.Published(), once)
 	earlier, allowed := x.shortlists, allowances(toleranceFactor)
-	if n.screener != nil {
+	if n.aide != nil {
 		scheduled.runAfter(earlier[0], events[0], allowed[0])
 	} else {
 		for at := range scheduled.floorsMW {

@@ -152,7 +152,7 @@ func (n *namedAudit) digestOfEntry(e *Entry) merkle.Hash {
 // filedAlready returns nil unless a replica is auditing its own work. It audits every region, and would otherwise
 // work out each contingency again for all that are shown it.
 func (n *namedAudit) filedAlready(e *Entry) *filed {
-	if n.screener == nil {
+	if n.aide == nil {
 		return nil
 	}
 	return e.filed

@@ -57,5 +57,5 @@ func (v *Survey) Part(from, to int) *Survey { return v.part(span{from, to}) }
 
 // Patch is PatchSteps in one step.
 func (s *Skeleton) Patch(regionIndex int, v *View, c grid.Contingencies) *Patch {
-	return s.patch(s.ownColumns(regionIndex), regionIndex, v, c, nil)
+	return s.patchBounding(anyBranch, s.ownColumns(regionIndex), regionIndex, v, c)
 }

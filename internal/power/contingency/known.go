@@ -166,7 +166,7 @@ func (b *Brief) Abridge(known []Known) {
 		return
 	}
 	short := *b
-	short.Excerpts, short.Docket = slices.Clone(b.Excerpts), b.filing.abridged(b.Docket, known)
+	short.Excerpts, short.Docket = slices.Clone(b.Excerpts), b.filed.abridged(b.Docket, known)
 	for i, e := range b.Excerpts {
 		at, held := b.linesHeld(known, e.Index)
 		if at < 0 {

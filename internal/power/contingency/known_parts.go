@@ -140,8 +140,11 @@ func (m *Memory) restoreParts(d *Docket) *Docket {
 	})
 }
 
-// abridged returns a docket that was cut from a filing, less the shapes that its reader says it holds. Both may be nil.
-func (w *filing) abridged(d *Docket, known []Known) *Docket {
+// A filedList has all of a replica's contingencies, from number 1. One that has no member in service is nil.
+type filedList []*filed
+
+// abridged returns a docket that was cut from the list, less the shapes that its reader says it holds. It may be nil.
+func (all filedList) abridged(d *Docket, known []Known) *Docket {
 	if d == nil {
 		return nil
 	}
@@ -154,7 +157,7 @@ func (w *filing) abridged(d *Docket, known []Known) *Docket {
 		if tries[k.Index] > 2 { // an honest reader has no more, and each takes hashes
 			continue
 		}
-		for _, number := range w.partsNamed(k) {
+		for _, number := range all.partsNamed(k) {
 			places[[2]int{k.Index, number}] = 1 + at
 		}
 	}
@@ -174,16 +177,16 @@ func (w *filing) abridged(d *Docket, known []Known) *Docket {
 	})
 }
 
-// partsNamed returns the numbers of the contingencies whose parts a reader holds, if it has all those as the filing does.
-func (w *filing) partsNamed(k Known) (numbers []int) {
+// partsNamed returns the numbers of the contingencies whose parts a reader holds, if it has all those as the list does.
+func (all filedList) partsNamed(k Known) (numbers []int) {
 	digest, number := sha256.New(), 0
 	for gaps := k.Gaps; len(gaps) > 0; {
 		gap, size := binary.Uvarint(gaps)
-		if gap == 0 || gap > uint64(len(w.all)-number) { // it is 0 if the varint is broken
+		if gap == 0 || gap > uint64(len(all)-number) { // it is 0 if the varint is broken
 			return nil
 		}
 		number += int(gap)
-		shape, found := w.all[number-1].shapeIn(k.Index)
+		shape, found := all[number-1].shapeIn(k.Index)
 		if !found {
 			return nil
 		}

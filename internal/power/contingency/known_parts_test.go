@@ -10,7 +10,7 @@ import (
 
 // docketOf shows so many contingencies of the region at index 1. Their terms depend on the version of its network.
 func docketOf(shown int, version, flowMW float64) *Brief {
-	w, start := &filing{all: make([]*filed, 3*shown)}, Start{List: 1}
+	all, start := make(filedList, 3*shown), Start{List: 1}
 	for i := range shown {
 		m := Member{Line: Line{Branch: 1 + i, MWPerRad: 1}, Couplings: []float64{0.5}, FlowMW: flowMW, BackMW: -flowMW}
 		for bus := range 20 {
@@ -19,10 +19,10 @@ func docketOf(shown int, version, flowMW float64) *Brief {
 		pieces := []Piece{{Buses: []int{0, 1}, Busy: flowMW > 1}}
 		parts := []Part{{Index: 1, Members: []Member{m}, Pieces: pieces, Pickups: []Pickup{{MW: flowMW}}}}
 		number := 3 * (i + 1)
-		w.all[number-1] = (&fault{number: number, fate: skipped}).file(parts)
+		all[number-1] = (&fault{number: number, fate: skipped}).file(parts)
 		start.Entries = append(start.Entries, Entry{Number: number, Parts: parts})
 	}
-	return &Brief{Docket: &Docket{Starts: []Start{start}}, filing: w}
+	return &Brief{Docket: &Docket{Starts: []Start{start}}, filed: all}
 }
 
 // readDocket is read for a brief that has only a docket.
@@ -109,7 +109,7 @@ func TestAReaderCannotHaveOneRegionsPartsHashedAgainAndAgain(t *testing.T) {
 	held, wrong := r.Recall().Known[0], Known{Index: 1, Named: true, Gaps: []byte{3}}
 	ofLines := Known{Index: held.Index, Gaps: held.Gaps, Digest: held.Digest}
 	for want, known := range map[int][]Known{0: {wrong, wrong, held}, 4: {ofLines, ofLines, wrong, held}} {
-		if got := b.filing.abridged(b.Docket, known).Starts[0].Entries[0].Parts[0].Known; got != want {
+		if got := b.filed.abridged(b.Docket, known).Starts[0].Entries[0].Parts[0].Known; got != want {
 			t.Errorf("the part is taken to be in entry %d, and not %d", got, want)
 		}
 	}

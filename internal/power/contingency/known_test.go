@@ -35,8 +35,8 @@ func read(t *testing.T, r *Reader, b *Brief) float64 {
 	if err := wire.Decode(sent, arrived); err != nil {
 		t.Fatal(err)
 	}
-	restored, noReplica := m.Restore(arrived), (*Screener)(nil)
-	if !bytes.Equal(wire.Encode(restored), wire.Encode(b)) || noReplica.hashOf(restored.Excerpts[0]) != noReplica.hashOf(b.Excerpts[0]) {
+	restored := m.Restore(arrived)
+	if !bytes.Equal(wire.Encode(restored), wire.Encode(b)) || Excerpt.hash(restored.Excerpts[0]) != Excerpt.hash(b.Excerpts[0]) {
 		t.Fatal("the brief is restored as another")
 	}
 	m.Opened(restored)

@@ -217,14 +217,14 @@ func TestAnInfiniteCapHidesNoLineAfterASwitching(t *testing.T) {
 		t.Fatal(err)
 	}
 	topsMW := slices.Repeat([]float32{float32(boundMW(math.MaxUint8))}, len(q.regions))
-	c.cover(topsMW, func(*Patch, int) float64 { return math.Inf(1) })
+	c.cover(topsMW, func(*watched, int) float64 { return math.Inf(1) })
 	q.regions = slices.Clone(q.regions)
 	q.regions[len(q.regions)-1].Links = append(links[:2:2], sparse.Edge{From: 1, To: 2, Weight: 200})
 	if err := c.Use(q.regions, q.views(), all); err != nil {
 		t.Fatal(err)
 	}
-	c.cover(topsMW, func(*Patch, int) float64 { return 1 })
-	if near := c.Patch(0).watches[0].near; len(near) != len(q.regions) {
+	c.cover(topsMW, func(*watched, int) float64 { return 1 })
+	if near := c.patches[0].watches[0].near; len(near) != len(q.regions) {
 		t.Errorf("%d of %d regions are near to a line that any of them could overload", len(near), len(q.regions))
 	}
 }

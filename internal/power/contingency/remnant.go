@@ -47,26 +47,6 @@ func (x *exposure) remnantMW(number int) (boundaryMW []float64) {
 	return boundaryMW
 }
 
-// findRemnants works out again each fault that needs one. It takes the faults as they were in the last use.
-func (c *Screener) findRemnants(before []*fault) {
-	n := &c.named
-	n.remnants = nil
-	for i, f := range n.all {
-		if !f.needsRemnant() {
-			continue
-		}
-		remnant := c.skeleton.solveFleet(func(j int) []float64 { return n.sources[j].exposure().remnantMW(f.number) })
-		remnant.Without = f.number
-		fleet, parts := c.skeleton.fleetOf(remnant), slices.Clone(f.parts)
-		for k, part := range parts {
-			parts[k] = n.sources[part.Index].exposure().pickingUp(n.holdings[part.Index].part(f.number), f.number, fleet)
-		}
-		n.remnants = append(n.remnants, *remnant)
-		n.all[i] = c.skeleton.newFault(f.number, c.contingencies, parts, n.busy, fleet, before[i]).vetted(c.longestTie)
-		c.workNs += faultNs
-	}
-}
-
 // openRemnants sees that each of a docket's is for another contingency, and shows only what it commits to.
 func (a *Audit) openRemnants(remnants []Fleet) error {
 	last := 0

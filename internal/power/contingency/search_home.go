@@ -295,3 +295,6 @@ func (t *throughKnots) boundMW(breaker sparse.Edge, lane int, doubtMW float64) f
 	}
 	return t.mw[knot][lane] + float64(1+2*len(t.all[knot].lines))*doubtMW
 }
+
+// A place is where a branch is among the patches.
+type place struct{ regionIndex, index int }

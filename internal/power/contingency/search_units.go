@@ -58,7 +58,7 @@ func (s *search) unitsAfar(r *roll) {
 			if !s.hasTerms(at) {
 				return
 			}
-			for l := range sieve.levers(s.targets[at].index, s.fleetShare(at, r.fleet), s.roomMW(at)) {
+			for l := range sieve(s.targets[at].index, s.fleetShare(at, r.fleet), s.roomMW(at)) {
 				s.byLever(at, l, r.byRegion[k][l.regionIndex])
 			}
 		})

@@ -112,7 +112,7 @@ func (s *Stock) complete(e *Excerpt, entries int) bool {
 	for k := range e.Outages {
 		e.Outages[k].begun = e.Outages[k].begin() // so that opening the brief need not hash the lines again
 	}
-	if !s.own.opens(e.Index, (*Screener)(nil).hashOf(*e), e.Path) {
+	if !s.own.opens(e.Index, e.hash(), e.Path) {
 		return false
 	}
 	if len(e.Outages) >= len(held.Outages) {

@@ -13,7 +13,7 @@ import (
 func briefsOfOneDispatch(lists int) func(entries ...int) *Brief {
 	outages := briefOf(20, 20, 1).Excerpts[0].Outages
 	tailAt := func(list, n int) Tail {
-		return (*Screener)(nil).hashOf(Excerpt{Outages: outages[n:], Rest: Tail{Hash: merkle.Hash{byte(list)}}})
+		return Excerpt.hash(Excerpt{Outages: outages[n:], Rest: Tail{Hash: merkle.Hash{byte(list)}}})
 	}
 	var leaves []merkle.Hash
 	for list := range lists {

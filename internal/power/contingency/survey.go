@@ -68,7 +68,7 @@ func (in *Inside) surveyWithin(s *Skeleton, forBriefs bool) (*Survey, error) {
 	}
 	// The reach also finds the outages that are singular. Without a capacitor no factor is over 1, unless by the rounding of an opening.
 	needsReach := func(k branch) bool { return forBriefs || capacitors || k.opening != nil }
-	v := in.survey(s.patchBounding(needsReach, x, regionIndex, &View{Sheet: in.Sheet}, in.contingencies, nil))
+	v := in.survey(s.patchBounding(needsReach, x, regionIndex, &View{Sheet: in.Sheet}, in.contingencies))
 	if x != nil && (s.crowded || !forBriefs) {
 		s.columns.Put(v.x)
 		v.x = nil

@@ -8,7 +8,7 @@ import (
 )
 
 // About 1e-15 of a transfer goes round a closed breaker, so the gains of a trip that opens one are about 1e15, and its factors are what
-// is left when such products cancel. The whole formula of named.go is therefore worked out to 32 digits, and only the factors are rounded.
+// is left when such products cancel. The whole formula of trip.go is therefore worked out to 32 digits, and only the factors are rounded.
 // Nearly every such trip is tame, and needs less: see tame_trip.go. For the others, the searches take those factors for H, with gains of I.
 
 // A wideTrip has what such a trip needs beside its angles.

@@ -17,31 +17,9 @@ import (
 //
 // Whoever has the skeleton and the regions' Parts works out the same bits.
 
-// A Fate is what a dispatch makes of a named contingency that has a branch in service.
-type Fate = byte
-
-// These are counted as the fields of a Count.
-const (
-	guarded Fate = iota
-	skipped
-	singular
-)
-
 // A named contingency is singular if less than this share of a transfer along one of its ordinary branches goes round it, once those
 // before it are open. It is doubted if all the ways round weigh less than this. Rounding could then move a flow by more than a kW.
 const leastRoundShare, leastRoundMWPerRad = 1e-10, 1
-
-// A fault is a named contingency in one network.
-type fault struct {
-	number int
-	parts  []Part // ascending by index
-	fate   Fate
-	*trip  // nil if it is skipped
-	fleet  *fleet
-	units  []lostUnit // by lead
-	// magnified says that its pairs are kept, but that it does not count as checked: see MostFactor.
-	magnified bool
-}
 
 // A trip is the branches that a fault opens, and the leads of the units that it loses. It outlasts any change of
 // idle buses or capacities that leaves those the same.
@@ -66,73 +44,6 @@ type lost struct {
 	part, at int // its place among the parts, and among that one's members
 	branch   branch
 	lift     *lift // nil unless it is a breaker between boundary buses, in a tame trip
-}
-
-// newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. last is the same contingency as it was before, or nil.
-func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, busy []Bitmap, all *fleet, last *fault) *fault {
-	f := &fault{number: number, parts: parts, fate: skipped, fleet: all}
-	named := under.Named[number-1]
-	var members, leads []lost
-	for _, id := range named.Members() {
-		for i, part := range parts {
-			at := slices.IndexFunc(part.Members, func(m Member) bool { return m.Branch == id && part.inService(m) })
-			if at < 0 {
-				continue
-			}
-			k := lost{&part.Members[at], i, at, s.tieOrBlank(part.Index, id), nil}
-			if grid.IsLead(id) {
-				leads = append(leads, k)
-			} else {
-				members = append(members, k)
-			}
-		}
-	}
-	var graph Graph
-	if len(members) > 0 {
-		graph = s.graphAround(parts, members, busy)
-	}
-	places, whole := graph.Open()
-	if !whole || !f.loseUnits(leads) {
-		return f
-	}
-	var opened []lost
-	for _, at := range places {
-		opened = append(opened, members[at])
-	}
-	before := last.tripIfAny()
-	f.trip, f.fate = before, guarded
-	members = append(opened, leads...)
-	if before == nil || before.skeleton != s || !slices.EqualFunc(before.members, members, lost.same) {
-		f.trip = s.newTrip(members, len(opened))
-	}
-	if !f.regular {
-		f.fate = singular
-		return f
-	}
-	f.moveOpened()
-	return f
-}
-
-// vetted has a new fault's fate allow for what it does to the ties, which may take solves on the whole skeleton. The replicas
-// and the regions that have a part do so. Any other is shown only what those have found to be guarded.
-// longestTie is no less than the length of any tie's trail. It only spares work.
-func (f *fault) vetted(longestTie float64) *fault {
-	if f.fate == guarded {
-		f.vetting.Do(func() { f.onTies = f.tieFactor(longestTie) })
-		f.magnified = !within(MostFactor, f.onTies)
-		if !within(maxFactor, f.onTies) {
-			f.fate = singular
-		}
-	}
-	return f
-}
-
-// tieOrBlank returns one of the closed ties that the region at an index owns, or else a branch that has only that index.
-func (s *Skeleton) tieOrBlank(regionIndex, id int) branch {
-	if i, found := slices.BinarySearchFunc(s.ties[regionIndex], id, func(t branch, id int) int { return t.id - id }); found {
-		return s.ties[regionIndex][i]
-	}
-	return branch{regionIndex: regionIndex}
 }
 
 func (k lost) same(other lost) bool {
@@ -344,143 +255,6 @@ func (t *trip) factorsFrom(shares, factors []float64) []float64 {
 	return factors
 }
 
-// tieFactor is the largest on any tie, or 0 if that is known to be ordinary. It is large if the trip leaves a capacitor nearly cancelling a loop.
-func (t *trip) tieFactor(longestTie float64) (largest float64) {
-	const usualStrength = 30 // a transformer's is under 10, and it takes a solve for each branch to look at the ties
-	s, strength := t.skeleton, 0.0
-	for j := range t.opened {
-		strength += float64(t.opened[j].branch.leaving() * dense.Largest(t.gains[j]))
-	}
-	if !s.capacitors && !within(maxMW, strength) {
-		return math.Inf(1)
-	}
-	lifted := t.liftedTies()
-	for i := 0; s.capacitors && i < len(lifted); i++ {
-		largest = max(largest, dense.Largest(t.factorsFrom(t.carriedBy(lifted[i]), nil)))
-	}
-	if !s.capacitors || t.wide == nil && (strength <= usualStrength || t.netStrength() <= usualStrength) {
-		return largest
-	}
-	if t.wide == nil && !math.IsInf(longestTie, 1) && within(MostFactor/2, t.length()*longestTie) {
-		return largest
-	}
-	var angles [][]float64
-	for j := range t.opened {
-		angles = append(angles, s.along(&t.opened[j].branch))
-	}
-	var shares, factors []float64
-	for _, ties := range s.ties {
-		for i := range ties {
-			switch tie := &ties[i]; {
-			case t.opens(tie.id), slices.Contains(lifted, tie):
-				continue
-			case t.wide != nil:
-				factors = t.wide.factorsFrom(t.widelyCarriedBy(tie))
-			case tie.stiffTerms:
-				factors = t.factorsFrom(t.carriedBy(tie), factors[:0])
-			default:
-				shares = shares[:0]
-				for _, each := range angles {
-					shares = append(shares, flowOf(tie.terms, each))
-				}
-				factors = t.factorsFrom(shares, factors[:0])
-			}
-			for _, factor := range factors {
-				largest = max(largest, math.Abs(factor))
-			}
-		}
-	}
-	return largest
-}
-
-// inflowsOf returns each part's, if one of the branches that open carries 1 MW.
-func (t *trip) inflowsOf(k int, each func(regionIndex int, inflow []float64)) {
-	sentMW := make([]float64, len(t.members))
-	for j := range t.opened {
-		sentMW[j] = t.gains[j][k]
-	}
-	for i := range t.opened {
-		l := &t.opened[i]
-		if !slices.ContainsFunc(t.opened[:i], func(other lost) bool { return other.part == l.part }) {
-			each(l.branch.regionIndex, t.inflow(sentMW, l.part))
-		}
-	}
-}
-
-// netStrength is how many MW the trip moves among the skeleton's buses, if each branch that opens carries 1 MW.
-// Branches that meet at a bus have large gains, but most of what those send cancels.
-func (t *trip) netStrength() (mw float64) {
-	for k := range t.opened {
-		byBus := map[int]float64{}
-		var buses []int
-		t.inflowsOf(k, func(j int, inflow []float64) {
-			if t.isInOnePart() {
-				mw += transferMW(inflow)
-				return
-			}
-			for port, more := range inflow {
-				bus := t.skeleton.ports[j][port]
-				byBus[bus], buses = byBus[bus]+more, append(buses, bus)
-			}
-		})
-		for _, bus := range buses {
-			mw, byBus[bus] = mw+math.Abs(byBus[bus])/2, 0
-		}
-	}
-	return mw
-}
-
-func (t *trip) isInOnePart() bool {
-	return !slices.ContainsFunc(t.opened, func(k lost) bool { return k.part != t.opened[0].part })
-}
-
-// length bounds that of the trail of the trip's inflow, if one of the branches that open carries 1 MW.
-// No branch's factor is more than that times the length of its own trail, but for the lifts.
-func (t *trip) length() (longest float64) {
-	var trail []float64
-	for k := range t.opened {
-		length := 0.0
-		t.inflowsOf(k, func(j int, inflow []float64) {
-			trail = t.skeleton.trails[j]().Sum(trail, inflow)
-			length += math.Sqrt(dense.Dot(trail, trail))
-		})
-		longest = max(longest, length)
-	}
-	return longest
-}
-
-// inflow is what comes out at the ports of one part's region, when so much is sent along each of the members or put in at a lead.
-// It is nil if none of that part's members has terms.
-func (t *trip) inflow(sentMW []float64, part int) (byPort []float64) {
-	s := t.skeleton
-	for i := range t.members {
-		k := &t.members[i].branch
-		if t.members[i].part != part || len(k.terms) == 0 {
-			continue
-		}
-		if byPort == nil {
-			byPort = make([]float64, len(s.ports[k.regionIndex]))
-		}
-		perTerm, first, end := sentMW[i]/k.mwPerRad, s.start[k.regionIndex], s.start[k.regionIndex+1]
-		for _, term := range k.terms {
-			port := term.Bus - first
-			if port < 0 || term.Bus >= end {
-				port = s.port(k.regionIndex, term.Bus)
-			}
-			byPort[port] += float64(perTerm * term.MWPerRad)
-		}
-	}
-	return byPort
-}
-
-// transferMW is how much an inflow moves from some buses to others, if it adds up to nothing.
-func transferMW(inflow []float64) (mw float64) {
-	for _, more := range inflow {
-		mw += math.Abs(more)
-	}
-	return mw / 2
-}
-
 func (t *trip) opens(branch int) bool {
 	for i := range t.opened {
 		if t.opened[i].Branch == branch {
@@ -490,32 +264,7 @@ func (t *trip) opens(branch int) bool {
 	return false
 }
 
-// partOf returns that of the region at an index, or nil.
-func (f *fault) partOf(regionIndex int) *Part {
-	for i := range f.parts {
-		if f.parts[i].Index == regionIndex {
-			return &f.parts[i]
-		}
-	}
-	return nil
-}
-
-// countIn adds the fault to the count of the region at an index, if that is the first which has a part.
-func (f *fault) countIn(n *Count, regionIndex int) {
-	if f.parts[0].Index != regionIndex {
-		return
-	}
-	switch {
-	case f.fate == skipped:
-		n.Skipped++
-	case f.fate == singular, f.doubted, f.magnified:
-		n.Singular++
-	default:
-		n.Checked++
-	}
-}
-
-// WithNamed adds a region's count of named contingencies to that of its single ones.
-func (n Count) WithNamed(named Count) Count {
-	return n.plus(named)
+// tripNs is about how long the trails of a fault's members take, in the region at an index.
+func (s *Skeleton) tripNs(regionIndex int) int {
+	return len(s.ports[regionIndex]) * s.trails[regionIndex]().Length
 }

@@ -15,7 +15,7 @@ type Atlas struct {
 	mu       sync.Mutex
 	skeleton *Skeleton
 	err      error
-	patches  []*Patch // by region: blank copies, or nil
+	patches  []*watched // by region: blank copies, or nil
 }
 
 // Skeleton is NewSkeleton, unless that has just been given the same equivalents.
@@ -24,13 +24,13 @@ func (a *Atlas) Skeleton(regions []Equivalent) (*Skeleton, error) {
 	defer a.mu.Unlock()
 	if !a.skeleton.Describes(regions) {
 		a.skeleton, a.err = NewSkeleton(regions)
-		a.patches = make([]*Patch, len(regions))
+		a.patches = make([]*watched, len(regions))
 	}
 	return a.skeleton, a.err
 }
 
 // patch returns one for a screener's view of the region at an index, or nil if there is none.
-func (a *Atlas) patch(c *Screener, regionIndex int) *Patch {
+func (a *Atlas) patch(c *Screener, regionIndex int) *watched {
 	a.mu.Lock()
 	patches, current := a.patches, a.skeleton == c.skeleton
 	a.mu.Unlock()
@@ -40,12 +40,12 @@ func (a *Atlas) patch(c *Screener, regionIndex int) *Patch {
 	return patches[regionIndex].blank(c)
 }
 
-func (p *Patch) servesUnder(v *View, c grid.Contingencies) bool {
+func (p *watched) servesUnder(v *View, c grid.Contingencies) bool {
 	return !v.Absent && p.serves(v) && p.under.Equal(c)
 }
 
 // add takes the patches that a screener has just measured, by index. The others are nil.
-func (a *Atlas) add(s *Skeleton, measured []*Patch) {
+func (a *Atlas) add(s *Skeleton, measured []*watched) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.skeleton != s {
@@ -60,13 +60,21 @@ func (a *Atlas) add(s *Skeleton, measured []*Patch) {
 }
 
 // blank returns a copy of a present region's patch, which shares all that never changes, and has screened nothing.
-func (p *Patch) blank(screener *Screener) *Patch {
-	q := &Patch{skeleton: p.skeleton, regionIndex: p.regionIndex, sheet: p.sheet, under: p.under, losesGens: p.losesGens,
-		branches: p.branches, lengths: p.lengths, known: p.known, tables: p.tables, screener: screener}
+func (p *watched) blank(screener *Screener) *watched {
+	q := &watched{screener: screener, lengths: p.lengths, tables: p.tables}
+	q.Patch = &Patch{skeleton: p.skeleton, regionIndex: p.regionIndex, sheet: p.sheet, under: p.under, losesGens: p.losesGens,
+		branches: p.branches, known: p.known, aide: q}
 	q.begun = sync.OnceValue(q.beginHashes)
 	q.watches = make([]watch, len(p.watches))
 	for i := range q.watches {
 		q.watches[i] = watch{tails: p.watches[i].tails, quietMW: math.Inf(1)}
 	}
 	return q
+}
+
+// Copy returns an atlas that begins with what a has. Nothing that is put in either takes anything out of the other.
+func (a *Atlas) Copy() *Atlas {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return &Atlas{skeleton: a.skeleton, err: a.err, patches: a.patches}
 }

@@ -32,7 +32,7 @@ func (s *Skeleton) tablesOf(regionIndex int) []dense.Matrix {
 }
 
 // resolveByTables works out the shares of a patch's plain lines that are in doubt. It returns the doubts about its other branches.
-func (p *Patch) resolveByTables(lines []int, doubts []doubt, take func(at, regionIndex int, shares []float64)) (left []doubt) {
+func (p *watched) resolveByTables(lines []int, doubts []doubt, take func(at, regionIndex int, shares []float64)) (left []doubt) {
 	s, tables := p.skeleton, p.tables()
 	plain := func(at int) bool { return !p.branches[lines[at]].tie && !p.branches[lines[at]].stiffTerms }
 	for i, d := range doubts {

@@ -11,9 +11,6 @@ import (
 // remembers the most that the region's outages moved its line. Since then, that can have risen only by the line's reach times the
 // growth of their strengths. A look is spared only if it would find nothing, so no finding depends on what is remembered.
 
-// lookShare is how much of a line's room is left to the outages that a look passes over. The rest is for their growth.
-const lookShare = 0.8
-
 // A sighting is what a line's last look at a region found. It is zero if there has been none on this network.
 type sighting struct {
 	movedMW float32

@@ -11,7 +11,7 @@ import (
 // A filing is all the named contingencies at a dispatch's flows. A replica cuts each region's docket from it.
 type filing struct {
 	committed Docket
-	all       []*filed   // from number 1; nil for one that has no member in service
+	all       filedList
 	lists     [][]*filed // see listOf
 	tails     [][]Tail   // likewise
 	shared    [][]*filed // by region: those in which it has a part, ascending
@@ -74,6 +74,14 @@ func (w *filing) commitLists() {
 	w.committed.Tops, w.committed.Root = tops, w.tree.Root()
 }
 
+// filed is nil if w is.
+func (w *filing) filed() filedList {
+	if w == nil {
+		return nil
+	}
+	return w.all
+}
+
 // raise has each region's strongest outage allow for its lists. w may be nil.
 func (w *filing) raise(topsMW []float32) {
 	for i := 0; w != nil && i < len(w.boundsMW); i++ {
@@ -91,7 +99,7 @@ type selection struct {
 }
 
 // docketFor returns nil if w is. feared is as Patch.fears gives it.
-func (w *filing) docketFor(to *Patch, v *View, give Give, feared []float64, priced []Priced) *Docket {
+func (w *filing) docketFor(to *watched, v *View, give Give, feared []float64, priced []Priced) *Docket {
 	if w == nil {
 		return nil
 	}
@@ -118,11 +126,8 @@ func (w *filing) docketFor(to *Patch, v *View, give Give, feared []float64, pric
 	for k := range kinds {
 		s.showOneOf(k, regions)
 	}
-	return s.docket(to)
+	return s.docket(to.Patch)
 }
-
-// ruledOut is harmless for a named contingency.
-func ruledOut(g Grade, feared float64) bool { return g != unbounded && harmless(g, feared) }
 
 // show adds an entry of a list. The region works out for itself any in which it has a part.
 func (s *selection) show(list, at int) {

@@ -17,14 +17,14 @@ type doubt struct {
 }
 
 // extend finds which of some regions are near to some branches of a patch.
-func (c *Screener) extend(p *Patch, lines, regions []int) {
+func (c *Screener) extend(p *watched, lines, regions []int) {
 	if len(lines) == 0 || len(regions) == 0 {
 		return
 	}
 	c.resolve(p, lines, c.doubts(p, lines, regions))
 }
 
-func (c *Screener) doubts(p *Patch, lines, regions []int) (doubts []doubt) {
+func (c *Screener) doubts(p *watched, lines, regions []int) (doubts []doubt) {
 	here := c.skeleton.trails[p.regionIndex]()
 	fears, leastMW := make([]float64, here.Length/tailStep+1), math.Inf(1)
 	for _, i := range lines {
@@ -83,7 +83,7 @@ func linesInDoubt(count int, doubts []doubt) (doubted []int) {
 }
 
 // trailsInDoubt returns the signed trail of each of some lines that is in any doubt, and the sizes of its entries. It uses the memory of cells.
-func (p *Patch) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (trails, sizes [][]float64) {
+func (p *watched) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (trails, sizes [][]float64) {
 	s, here := p.skeleton, p.skeleton.trails[p.regionIndex]()
 	doubted := linesInDoubt(len(lines), doubts)
 	width := here.Matrix().Stride
@@ -115,7 +115,7 @@ func (p *Patch) trailsInDoubt(lines []int, doubts []doubt, cells *[]float64) (tr
 }
 
 // resolve adds to the lines' lists those of the regions in doubt that are near.
-func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
+func (c *Screener) resolve(p *watched, lines []int, doubts []doubt) {
 	near, nearShares := make([][]nearRegion, len(lines)), shareCells.Get().(*[]float64)
 	defer shareCells.Put(nearShares)
 	*nearShares = (*nearShares)[:0]
@@ -137,7 +137,7 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 }
 
 // resolveByTrails tries a finer bound on each doubt, and then works out the shares.
-func (c *Screener) resolveByTrails(p *Patch, lines []int, doubts []doubt, take func(at, regionIndex int, shares []float64)) {
+func (c *Screener) resolveByTrails(p *watched, lines []int, doubts []doubt, take func(at, regionIndex int, shares []float64)) {
 	s := c.skeleton
 	here := s.trails[p.regionIndex]()
 	var block, shares, signed []float64

@@ -21,8 +21,7 @@ import (
 // The old shares stay too, and with that allowance rule out most outages. Where they do not, the new ones are worked out.
 
 const (
-	staleMargin = 1e-6 // for the rounding of both networks' shares
-	mostRank    = 256  // beyond which it is quicker to start afresh
+	mostRank = 256 // beyond which it is quicker to start afresh
 	// A change of a region's links is taken apart until what is left is this much of the largest, which is their rounding.
 	leastChange = 1e-11
 )
@@ -290,25 +289,6 @@ func (s *Skeleton) refresh(line *branch, trail []float64, w *watch, n *nearRegio
 	s.measureShares(shares, line, trail, int(n.index))
 	*n = nearRegion{index: n.index, reach: reachAmong(shares), first: n.first}
 	return trail
-}
-
-func (s *Skeleton) signedTrail(line *branch, scratch []float64) []float64 {
-	return s.trails[line.regionIndex]().Sign(s.trail(line, scratch))
-}
-
-// sharesAt returns a line's at the ports of the region at an index.
-func (s *Skeleton) sharesAt(line *branch, regionIndex int) []float64 {
-	scratch, giveBack := s.borrow()
-	defer giveBack()
-	byPort := make([]float64, len(s.ports[regionIndex]))
-	s.measureShares(byPort, line, s.signedTrail(line, scratch), regionIndex)
-	return byPort
-}
-
-// measureShares sets a line's at the ports of the region at an index. It takes the line's signed trail.
-func (s *Skeleton) measureShares(byPort []float64, line *branch, trail []float64, regionIndex int) {
-	there := s.trails[regionIndex]()
-	sparse.Products(byPort, trail, there.Of, s.trails[line.regionIndex]().Shared(there, nil))
 }
 
 // loose reports whether the allowance for switching is more of an entry's reach than one grade is.
