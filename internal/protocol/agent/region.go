@@ -2,11 +2,13 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/storage"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -33,6 +35,10 @@ type ownRegion struct {
 	outlier   string // the figure that the operator was last warned of
 	unkept    string // likewise, the limits on interfaces
 	store     string // likewise, what is wrong with a store
+
+	unmeasured   bool          // the topology: see measure
+	pledged      []grid.Branch // see checkCompensation
+	pledgedUnder *pool.Roster
 }
 
 // open starts the optimiser on an interval's inputs. decision has the dispatch in force, and may be nil.
@@ -45,7 +51,7 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if it.inputs.OutsideModel() != roster.Member(r.self).OutsideModel {
 		return nil, nil, fmt.Errorf("the region's model of the networks outside the pool differs from its enrolment in version %d of the pool", roster.Version)
 	}
-	if err := roster.CheckCompensation(r.self.ID, it.inputs.Lines); err != nil {
+	if err := r.checkCompensation(roster, it.inputs.Lines); err != nil {
 		return nil, nil, fmt.Errorf("%w: mend the reactances, or enrol again", err)
 	}
 	var storeFault error
@@ -77,23 +83,48 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	return r.optimiser.Open(it.data)
 }
 
+// checkCompensation factors the whole region if that has a capacitor, so it remembers the last lines that passed.
+func (r *ownRegion) checkCompensation(roster *pool.Roster, lines []grid.Branch) error {
+	sameNetwork := func(a, b grid.Branch) bool { return model.Unrated(a) == model.Unrated(b) }
+	if roster == r.pledgedUnder && slices.EqualFunc(lines, r.pledged, sameNetwork) {
+		return nil
+	}
+	err := roster.CheckCompensation(r.self.ID, lines)
+	if err == nil {
+		r.pledgedUnder, r.pledged = roster, slices.Clone(lines)
+	}
+	return err
+}
+
 // adopt takes the equivalent that the optimiser has opened with, and reports whether the replicas need it.
 // The lines that it names depend on the pool's contingencies too, which an amendment may have changed.
 func (r *ownRegion) adopt(network *model.Equivalent, under grid.Contingencies) (changed bool) {
 	if network == r.network && under.Equal(r.under) {
 		return false
 	}
-	r.under = under
+	r.under, r.unmeasured = under, false
 	old := r.topology.Equivalent
 	r.network, r.topology = network, signed.NewTopology(network, r.optimiser)
 	e := r.topology.Equivalent
 	if e.Verify() != nil {
 		return false
 	}
+	r.unmeasured = true
+	return old == nil || old.Digest() != e.Digest()
+}
+
+// measure makes the checks of a new topology that its opening report need not wait for. A result would otherwise have to.
+func (r *ownRegion) measure() {
+	if !r.unmeasured {
+		return
+	}
+	r.unmeasured = false
 	if err := r.topology.Gains().CheckStandIn(&model.StandIn{}); err != nil {
 		r.event(machine.Event{Kind: machine.Trouble, Detail: "the region will be left out until its branches change, because " + err.Error()})
 	}
-	return old == nil || old.Digest() != e.Digest()
+	if study, err := interior.Study(r.topology.Lines.Wiring, r.self.ID, r.network.Ties); err == nil {
+		study.SoundSheet()
+	}
 }
 
 // warnOfOutlier tells the operator of a figure that may cost the region its place in an

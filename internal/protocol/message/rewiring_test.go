@@ -18,7 +18,11 @@ func switchedLines() (p *pooltest.Pool, earlier, later *signed.Lines) {
 	all := p.Open().Topologies[0].Lines.Wiring
 	without := func(l int) *signed.Lines {
 		open := []model.Ends{{From: all.Lines[l].From, To: all.Lines[l].To}}
-		return &signed.Lines{Region: 1, Wiring: &model.Wiring{Buses: all.Buses, Lines: slices.Delete(slices.Clone(all.Lines), l, l+1), Open: open}}
+		w := &model.Wiring{Buses: all.Buses, Lines: slices.Delete(slices.Clone(all.Lines), l, l+1), Open: open, Screened: true}
+		for _, line := range w.Lines {
+			w.Listed.Branches = append(w.Listed.Branches, line.ID)
+		}
+		return &signed.Lines{Region: 1, Wiring: w}
 	}
 	earlier, later = without(3), without(9)
 	later.Wiring.Lines[20].MWPerRad++
