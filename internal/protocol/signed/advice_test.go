@@ -27,6 +27,7 @@ func TestAdviceVerifiesOnlyAsWhatItIs(t *testing.T) {
 		"a later outlook":    {func(a *signed.Advice) { a.Base.Interval = 2 }, "no dispatch of the outlook"},
 		"another base":       {func(a *signed.Advice) { a.Base.Dispatch[0] = first[0] + 1 }, "no dispatch of the outlook"},
 		"a roster with none": {func(a *signed.Advice) { a.Base.Roster = p.Pool.Fingerprint() }, "has no outlook"},
+		"its own base":       {func(a *signed.Advice) { a.Outcome.Head.Interval = 1 }, "does not reach"},
 		"another load":       {func(a *signed.Advice) { a.Outcome.Parts[0].Outputs.LoadMW++ }, "not those that the digest covers"},
 	} {
 		Expect(t, name, Changed(advice[1], c.change).Verify(p.Pool), c.want)

@@ -39,6 +39,9 @@ func TestAdviceIsReadOnlyAsAdvice(t *testing.T) {
 	}{
 		"a dispatch":           {binding, "not an advisory dispatch"},
 		"a wrapped dispatch":   {with(genuine, string(inner.Figures), string(with(binding, "dispatch", "advisory"))), "no dispatch of the outlook"},
+		"no figures":           {[]byte(`{"kind":"advisory"}`), "not an advisory dispatch"},
+		"too many values":      {bytes.Repeat([]byte(","), 1<<20), "it holds over"},
+		"a roster with none":   {with(genuine, advice[0].Base.Roster.String(), p.Pool.Fingerprint().String()), "has no outlook"},
 		"another kind":         {with(genuine, "advisory", "dispatch"), "not an advisory dispatch"},
 		"set points beside it": {with(genuine, `"base"`, `"generators":[],"base"`), "generators"},
 		"a repeated base":      {with(genuine, `"base"`, `"base":{},"base"`), "base"},
