@@ -36,7 +36,7 @@ func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool) error {
 	var nonce pool.Hash
 	rand.Read(nonce[:])
 	c := &rollCall{party: party, pool: p, began: time.Now(), failures: map[int]error{}}
-	c.call = agent.NewRollCall(p, party.Config.Party, party.Keys.Public(), nonce)
+	c.call = agent.NewRollCall(p, party.Copy(), party.Keys.Public(), nonce)
 	ctx, cancel := context.WithCancel(ctx)
 	var visits sync.WaitGroup
 	defer visits.Wait()

@@ -14,13 +14,14 @@ import (
 
 // Two runs of one copy of an agent count as a faulty one. So a folder that starts in a new place calls the roll, and
 // declines if a running copy answers through any replica. The answer is signed, and is to a fresh number, so a liar can
-// neither make one up nor repeat one.
+// neither make one up nor repeat one, nor have the region's other copy give it.
 
 // A RollCall needs no Agent, whose links would displace those of a running copy.
 type RollCall struct {
 	Message message.RollCall
 
 	pool     *pool.Pool
+	self     pool.Party
 	keys     []pool.Key
 	askedAt  map[int]time.Duration // by replica
 	unlinked map[int]bool
@@ -37,7 +38,7 @@ func NewRollCall(p *pool.Pool, self pool.Party, keys []pool.Key, nonce pool.Hash
 	if m := p.Current().Member(self); m != nil {
 		keys = keys[max(slices.Index(keys, m.Keys.Message), 0):]
 	}
-	return &RollCall{message.RollCall{Nonce: nonce}, p, keys, map[int]time.Duration{}, map[int]bool{}, 0}
+	return &RollCall{message.RollCall{Nonce: nonce}, p, self, keys, map[int]time.Duration{}, map[int]bool{}, 0}
 }
 
 // Asked notes that a replica has been sent the call.
@@ -45,7 +46,7 @@ func (c *RollCall) Asked(replica int, at time.Duration) { c.askedAt[replica] = a
 
 // Receive takes an answer from a replica that has been asked.
 func (c *RollCall) Receive(replica int, m *message.Present) {
-	digest := c.Message.Digest(c.pool.Fingerprint())
+	digest := c.Message.Digest(c.pool.Fingerprint(), c.self)
 	if slices.ContainsFunc(c.keys, func(k pool.Key) bool { return k.Verify(digest, m.Signature) }) {
 		c.heardBy = replica
 	} else {

@@ -18,7 +18,7 @@ func TestOnlyAFreshAnswerByAPresentKeyMakesAStartDecline(t *testing.T) {
 	keys, timing := pool.Keyring{retired, p.Secret(self)}, limits.TimingOf(p.Pool.Current())
 	answer := func(key *pool.Secret, nonce byte) *message.Present {
 		call := message.RollCall{Nonce: pool.Hash{nonce}}
-		return &message.Present{RollCall: call, Signature: key.Sign(call.Digest(p.Pool.Fingerprint()))}
+		return &message.Present{RollCall: call, Signature: key.Sign(call.Digest(p.Pool.Fingerprint(), self))}
 	}
 	c := NewRollCall(p.Pool, self, keys.Public(), pool.Hash{1})
 	expect := func(at time.Duration, wantOver, wantDeclined bool) {

@@ -5,8 +5,8 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A RollCall asks whether a copy of an agent is running. Its standby sends it to each replica, in a visit,
-// and the replica passes it down that agent's link.
+// A RollCall asks whether a copy of an agent is running. A folder that starts as that copy sends it to each replica,
+// in a visit, and the replica passes it down that copy's link.
 type RollCall struct {
 	Nonce pool.Hash
 }
@@ -17,9 +17,9 @@ type Present struct {
 	Signature pool.Signature
 }
 
-// Digest is what the agent signs, in the pool with this fingerprint.
-func (r *RollCall) Digest(fingerprint pool.Hash) pool.Hash {
-	return pool.Digest("roll call", pool.Fields(func(c *wire.Coder) { fingerprint.Code(c); r.Code(c) }))
+// Digest is what one copy of an agent signs, in the pool with this fingerprint. It names the copy, since the other has the same key.
+func (r *RollCall) Digest(fingerprint pool.Hash, by pool.Party) pool.Hash {
+	return pool.Digest("roll call", pool.Fields(func(c *wire.Coder) { fingerprint.Code(c); by.Code(c); r.Code(c) }))
 }
 
 func (r *RollCall) Code(c *wire.Coder) { r.Nonce.Code(c) }
