@@ -21,7 +21,8 @@ type speaking struct {
 	silences [pool.MaxReplicas + 1]silence
 	plea     message.Plea  // the newest that has been verified
 	ordered  bool          // see TakeOver
-	failedIn uint64        // the last interval in which it had a feed and links, and yet had to plead
+	fedIn    uint64        // the last interval in which it seemed to have a feed as it claimed
+	failedIn uint64        // the last interval in which it seemed to have a feed and links, and yet had to plead
 	heardAt  time.Duration // when any replica last sent anything
 	freeAt   time.Time     // when its last long step, sync or interval ended
 	plead    timer.Timer
@@ -118,6 +119,9 @@ func (a *Agent) claim() {
 	}
 	a.vault.writer.Claim(a.clock.Wall)
 	if a.isPaired() {
+		if a.isFed() {
+			a.speaking.fedIn = a.inbox.number
+		}
 		a.event(machine.Event{Kind: machine.Claimed, Interval: a.inbox.number, Detail: why})
 	}
 }
@@ -129,7 +133,9 @@ func (a *Agent) plead() {
 	if !a.isPaired() || a.follows() || !a.cannotBid() || !s.plead.Due(a.clock.Running, limits.Retry) {
 		return
 	}
-	if hears := a.clock.Since(s.heardAt) < limits.TimingOf(a.pool.Current()).Takeover(); hears && a.isFed() {
+	hears := a.clock.Since(s.heardAt) < limits.TimingOf(a.pool.Current()).Takeover()
+	seemedFed := s.fedIn == a.inbox.number || a.isFed() // a follower cannot tell that its files lack the interval
+	if hears && seemedFed {
 		s.failedIn = a.inbox.number
 	}
 	a.line.broadcast(a.signer.Plead(a.vault.writer.Run(), a.inbox.number))
