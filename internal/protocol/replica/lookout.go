@@ -59,6 +59,7 @@ func (o *lookout) heard(from pool.Party, m message.Message) {
 	if !o.it.roster.HasStandby(from.ID) {
 		return
 	}
+	o.it.copyHeardAt[from] = o.clock.Running
 	v, _ := o.vigil(from.ID)
 	now, run := o.clock.Running, o.linkTo(from).agentStatus.Run
 	if busy, is := m.(*message.Busy); is && busy.Run == v.run {

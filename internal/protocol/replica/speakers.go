@@ -2,7 +2,9 @@ package replica
 
 import (
 	"slices"
+	"time"
 
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -31,6 +33,21 @@ func (it *interval) voter(p pool.Party) pool.Voter { return it.roster.Voter(p, i
 
 // speakersKey is the one with which the speaker of the region at an index votes.
 func (it *interval) speakersKey(index int) int { return it.voter(it.speaker(index)).Key }
+
+// hearsVoters reports whether enough agents have been heard lately to commit an outcome. Every region
+// may have a speaker, and yet too many followers be away.
+func (it *interval) hearsVoters(now time.Duration) bool {
+	if !it.register.HearsQuorum(now) {
+		return false
+	}
+	return it.roster.VotersAfter(it.seatedBy).Enough(func(voter pool.Party) bool {
+		if it.swap(voter).IsStandby() {
+			return now-it.copyHeardAt[voter] < limits.IdleHeartbeat+it.timing.Silence
+		}
+		index, _ := it.roster.Index(voter.ID)
+		return it.register.Hears(index, now)
+	})
+}
 
 // roles lists every speaker, and then every follower.
 func (it *interval) roles() []*pool.Member {

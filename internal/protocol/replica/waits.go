@@ -118,7 +118,7 @@ func (r *Replica) holdUp(asked waits.Step, pending bool) (waits.Step, []pool.Par
 		return waits.NextRound, []pool.Party{leader.party}
 	case r.worker.busy && r.worker.task != Screening: // that only fills the wait for the answers
 		return waits.Step(r.worker.task), []pool.Party{r.self.party}
-	case !it.register.HearsQuorum(r.clock.Running):
+	case !it.hearsVoters(r.clock.Running):
 		return waits.Quorum, nil
 	case it.surveying:
 		return waits.Skeleton, nil
