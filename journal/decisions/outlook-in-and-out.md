@@ -37,12 +37,12 @@ The attack is a floor. It lies only about load, and not about ratings, reserves 
 ## The evening
 
 Real processes, a period of 3 s, and each interval's inputs given twelve ahead without telemetry. The feed then sent them again with telemetry, as before. All 72 binding intervals were fresh in each run,
-with the same four shortages: 22.00, 45.94, 9.80 and 20.25 MW. The last three runs shared four cores, so a few outlooks ended short.
+with the same four shortages: 22.00, 45.94, 9.80 and 20.25 MW. The last two runs shared four cores with a third, so a few outlooks ended short.
 
 | every region shares | shortages shown half an hour before | false alarms | the mean price misses by: median, most | advisory dispatches, of 786 |
 | --- | --- | --- | --- | --- |
 | plans | 2, at about half to three quarters of their MW; the others 5 minutes before | 1 | $0.78, $4,910 | 786 |
-| plans and offers | **all 4, from 56 minutes before, to 0.01 MW** | 0 | **$0.000000, $0.000000** | 779 |
+| plans and offers | **all 4, from 58 minutes before, to 0.01 MW** | 0 | **$0.000000, $0.000000** | 786 |
 | plans, with ranked prices | 3 | 0 | $0.57, $4,910 | 785 |
 | nothing | 0 | 0 | $1.81, $4,919 | 784 |
 
@@ -71,8 +71,11 @@ The error is about 20 MW in 5,500, where a real forecast of load misses by 1 to 
 | all prices as CSV | 4 ms | 0.37 s | 2.5 s, 111 MB |
 | a new client fetches and verifies all | 22 ms | 0.10 s | 0.62 s, 6.8 MB |
 
+A real pool of 9,000 buses in 40, with the whole market, losses, reserves, stores and coarse prices, gave much the same: 3 ms for the outlook, 6 ms for the metrics, 9 ms for an agent's own, 26 ms for a document,
+0.8 s for `export prices --advisory 12`, 0.2 s for `verify` and 2.4 s for `verify.py`. Its advisory dispatches took 120 kB each.
+
 ## What stands in the way
 
 - Coarse prices hide no quantity. A false forecast still shows each unit's limits and ramp rates, and so a region's headroom.
-- A pool with losses has longer dispatches, which were not measured. At 70,000 buses a day of them may not fit in 4 GiB.
+- By that last figure, a day of the whole market at 70,000 buses takes 3.2 GB. A day of shortage there may not fit in 4 GiB, and was not measured.
 - Nothing scores a region's forecasts. The two exports that would show a bad one must be joined by hand.
