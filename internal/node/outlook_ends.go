@@ -29,7 +29,7 @@ func (n *agentNode) advisoryInputs(_ pool.Base, interval uint64) (data *grid.Reg
 // advised takes an advisory outcome, with the region's own part. advisory is the pool that it verifies under.
 func (n *agentNode) advised(_ pool.Base, advisory *pool.Pool, d *message.Decision) {
 	if r := advisory.Current(); d.Latest.Saved() && d.Latest.Head.Roster == r.Hash && d.Part != nil {
-		n.ownAdvice.Add(r, d.Latest.Head, *d.Part)
+		n.advice.Add(r, d.Latest.Head, *d.Part)
 	}
 }
 
@@ -63,7 +63,7 @@ func (r *Replica) collectOutlook(s scrape, committed uint64) {
 // collectOutlook writes the region's own. It has its shortage even if that is 0, so that its operator can draw it.
 func (n *agentNode) collectOutlook(s scrape, committed uint64) {
 	usual := map[scarce]float64{{n.self.ID, dispatch.Shortage}: 0}
-	s.outlook(n.pool.Load().Current().Settings.Outlook, committed, n.ownAdvice.Coming(committed), usual)
+	s.outlook(n.pool.Load().Current().Settings.Outlook, committed, n.advice.Coming(committed), usual)
 }
 
 type scarce struct {
