@@ -43,6 +43,7 @@ type auction struct {
 	islands []*island // by balance, or nil for one that is not cleared apart
 
 	fleet
+	brinks []brink // for a barrier
 
 	active   []activeRow // in the order of factor
 	left     []activeRow // those that a sprint has moved and let go, since it last caught up

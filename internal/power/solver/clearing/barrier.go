@@ -36,6 +36,7 @@ type barrier struct {
 	strayMW    []float64
 	strayShare float64
 
+	eased  []bool      // by the market's row: see brink.go
 	held   [][2]bool   // by the market's row and side
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
 	overOf []*overload // by group, or nil
@@ -130,6 +131,7 @@ func newBarrier(a *auction) *barrier {
 	b := &barrier{auction: own, fronts: a.factors.frontsOf(m), parts: make([]part, len(m.In)), gap: firstGap,
 		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), capped: make([]float64, len(m.Rows)),
 		overOf: make([]*overload, len(m.Overloads))}
+	b.ease(a.brinks, a.factors.last.brinks)
 	for j := range m.FirstSum() {
 		b.inputs = append(b.inputs, int32(m.Rows[j].Input))
 	}

@@ -124,3 +124,40 @@ func TestAnAuctionTurnsToTheBarrierOnceItHasSpentAsMuch(t *testing.T) {
 		t.Error("there was no auction")
 	}
 }
+
+// Two limits bound one flow, and the looser is left with watts of room. A barrier that could not see those would price both.
+func TestABarrierKeepsToTheLastRoundsSideOfABrink(t *testing.T) {
+	brinks := 0
+	eachAuction(t, synth.Options{Buses: 1000, Regions: 40, Intervals: 1, Seed: 1}, 1000, func(a *auction) {
+		single := withPairs(a.problem, a.run())
+		sums := slices.Clone(single.Pairs)
+		for _, twin := range single.Pairs {
+			twin.Group += 1_000_000 // which draws another relaxation
+			sums = append(sums, twin)
+		}
+		m := market.On(single.Network, single.In, single.Penalties)
+		m.AddSums(sums)
+		factors, warm := NewShiftFactors(), map[market.RowKey]float64{}
+		want := Solve(m, nil, factors)
+		for j, multiplier := range want.Multipliers {
+			warm[m.Rows[j].Key] = multiplier
+		}
+		factors.Remember(m, want)
+		m.Work = 0
+		b := newBarrier(newAuction(m, warm, factors))
+		if !b.run(m.AuctionBudget) {
+			t.Fatal("the barrier gives up")
+		}
+		for _, l := range b.limits {
+			if factors.last.brinks[m.Rows[l.row].Key] {
+				brinks++
+				if l.price > 0.01 {
+					t.Errorf("the barrier prices %v at %g, and its twin had all of that", m.Rows[l.row].Key, l.price)
+				}
+			}
+		}
+	})
+	if brinks == 0 {
+		t.Error("the barrier held no limit that had only watts of room")
+	}
+}

@@ -123,6 +123,9 @@ func (b *barrier) newLimit(j int, side float64) limit {
 	if side < 0 {
 		l.highMW = -b.problem.Rows[j].LowMW
 	}
+	if b.eased[j] {
+		l.highMW += easedMW
+	}
 	if g := groupOf(b.problem, j); g >= 0 {
 		l.over = b.overOf[g]
 	}

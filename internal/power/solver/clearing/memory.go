@@ -13,12 +13,13 @@ import (
 // A memory is what the last round took of each region's offers. Within an interval those lists only grow.
 type memory struct {
 	interval uint64
-	takenMW  map[int][]float64 // by region
+	takenMW  map[int][]float64      // by region
+	brinks   map[market.RowKey]bool // see brink.go
 }
 
-// Remember keeps what a point takes of the offers, for the later rounds of its interval.
+// Remember keeps what a point takes of the offers, for the later rounds of its interval, and its brinks. Its supplies must be up to date.
 func (s *ShiftFactors) Remember(m *market.Problem, p *market.Point) {
-	s.last = memory{takenMW: make(map[int][]float64, len(m.In))}
+	s.last = memory{takenMW: make(map[int][]float64, len(m.In)), brinks: brinkRows(m, p)}
 	for i := range m.In {
 		if bids := m.In[i].Bids(); bids != nil {
 			s.last.interval, s.last.takenMW[m.In[i].Region] = m.In[i].Interval, slices.Clone(m.Taken(p.TakenMW, i)[:len(bids.Offers)])
@@ -26,19 +27,24 @@ func (s *ShiftFactors) Remember(m *market.Problem, p *market.Point) {
 	}
 }
 
-// recall has the auction's point take what the last round did, of the offers that are near enough to their prices for that.
-// In a new interval that is nothing, since bids start from the last outputs. The losses then follow from the flows.
+// lastMW is what the last round took of an input's offers. In a new interval that is nothing, since bids start from the last outputs.
+func (a *auction) lastMW(input int) []float64 {
+	in, last := &a.problem.In[input], &a.factors.last
+	if in.Bids() == nil {
+		return nil
+	}
+	lastMW := make([]float64, len(in.Bids().Offers))
+	if in.Interval == last.interval {
+		copy(lastMW, last.takenMW[in.Region])
+	}
+	return lastMW
+}
+
+// recall has the auction's point take that much of the offers that are near enough to their prices. The losses then follow from the flows.
 func (a *auction) recall() {
-	m, last, takenMW := a.problem, a.factors.last, a.point.TakenMW
+	m, takenMW := a.problem, a.point.TakenMW
 	for i := range m.In {
-		if m.In[i].Bids() == nil {
-			continue
-		}
-		lastMW := make([]float64, len(m.In[i].Bids().Offers))
-		if m.In[i].Interval == last.interval {
-			copy(lastMW, last.takenMW[m.In[i].Region])
-		}
-		for k, mw := range lastMW {
+		for k, mw := range a.lastMW(i) {
 			o := &a.offers[m.FirstBid[i]+k]
 			mw = clip(mw, o.lowMW, o.highMW)
 			if o.inPlant || math.Abs(o.lift-mw/o.slope) < ordinaryWidth {

@@ -36,7 +36,7 @@ func (a *auction) restart(limit int64) (width float64, ok bool) {
 	b.partTwins(p.Multipliers)
 	for k := range a.bids() {
 		if a.offers[k].link == nil || k >= b.firstLoss() {
-			p.TakenMW[k] = b.bids[k].takenMW
+			p.TakenMW[k] = clip(b.bids[k].takenMW, a.offers[k].lowMW, a.offers[k].highMW)
 		}
 	}
 	clear(a.isActive)
@@ -56,8 +56,8 @@ func (a *auction) fillGroup(g int) {
 	}
 }
 
-// partTwins finds the priced limits that bound one flow, and gives their multipliers to the tightest. A barrier
-// shares those out evenly, and the auction would take a step for each.
+// partTwins finds the full limits that bound one flow, and gives their multipliers to the tightest. A barrier shares
+// those out evenly, or gives them to the one that it met first, and the auction would take a step for each.
 func (b *barrier) partTwins(multipliers []float64) {
 	const sameShare = 1e-9
 	type twin struct {
@@ -67,21 +67,25 @@ func (b *barrier) partTwins(multipliers []float64) {
 	m := b.problem
 	probedMW := b.flows(func(k int) float64 { return math.Sin(float64(k)) }) // any amounts that have no pattern
 	flowsMW := b.takenFlowsMW()
-	var priced []twin
+	var full []twin
 	for j := len(m.Roots); j < len(m.Rows); j++ {
-		if multipliers[j] != 0 && !m.HasEntry(j) {
-			l := b.newLimit(j, math.Copysign(1, multipliers[j]))
-			priced = append(priced, twin{j, l.side, l.side * probedMW[j], l.side*flowsMW[j] - l.highMW})
+		r := &m.Rows[j]
+		side, overMW := 1.0, flowsMW[j]-r.HighMW
+		if multipliers[j] < 0 || multipliers[j] == 0 && r.LowMW-flowsMW[j] > overMW {
+			side, overMW = -1, r.LowMW-flowsMW[j]
+		}
+		if (multipliers[j] != 0 || overMW > -easedMW) && !m.HasEntry(j) {
+			full = append(full, twin{j, side, side * probedMW[j], overMW})
 		}
 	}
-	slices.SortFunc(priced, func(x, y twin) int { return cmp.Or(cmp.Compare(x.probeMW, y.probeMW), x.row-y.row) })
-	for len(priced) > 0 {
+	slices.SortFunc(full, func(x, y twin) int { return cmp.Or(cmp.Compare(x.probeMW, y.probeMW), x.row-y.row) })
+	for len(full) > 0 {
 		n, total := 1, 0.0
-		for n < len(priced) && priced[n].probeMW-priced[0].probeMW < sameShare*math.Abs(priced[0].probeMW) {
+		for n < len(full) && full[n].probeMW-full[0].probeMW < sameShare*math.Abs(full[0].probeMW) {
 			n++
 		}
-		twins := priced[:n]
-		priced = priced[n:]
+		twins := full[:n]
+		full = full[n:]
 		slices.SortStableFunc(twins, func(x, y twin) int { return cmp.Compare(y.overMW, x.overMW) })
 		for _, t := range twins {
 			total, multipliers[t.row] = total+math.Abs(multipliers[t.row]), 0

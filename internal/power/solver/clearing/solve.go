@@ -55,6 +55,7 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	columns := min(max(WatchedColumns, watchedCells/rows), mostWatched)
 	a.watchedOffers = columns * (len(a.all) + len(a.plants)) / max(1, len(a.allColumns))
 	a.measureLifts()
+	a.brinks = a.findBrinks()
 	a.addRows(start)
 	return a
 }
