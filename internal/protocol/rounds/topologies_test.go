@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -33,5 +34,21 @@ func TestNobodyButItsAgentReplacesARegionsTopology(t *testing.T) {
 		if ts.PutLines(from, other.Lines); !readable() || ts.Find(1, other.Equivalent.Digest()).Equivalent != nil {
 			t.Errorf("%s can send a topology that it was not asked for", from)
 		}
+	}
+}
+
+func TestOnlyTheLinesThatAreBeingStudiedGoUnasked(t *testing.T) {
+	c := pooltest.New(4, 12).Close()
+	rep, ts := c.Answers.Reports[0], NewTopologies(nil)
+	asks := func(now time.Duration) (asked bool) {
+		ts.For(pool.Replica(1), rep)
+		ts.Ask(now, func(pool.Party, pool.Hash, bool) bool { asked = true; return true })
+		return asked
+	}
+	if !asks(0) {
+		t.Error("a peer is not asked about a region whose agent has sent nothing")
+	}
+	if ts.Studying(1, pool.Hash{1}, time.Hour); !asks(time.Minute) {
+		t.Error("the study of other lines puts the request off")
 	}
 }
