@@ -202,6 +202,7 @@ func (n *namedAudit) eachPair(toleranceFactor float64, do visit) (err error) {
 			seen[pair], err = true, n.visitPair(at, n.events[e.number], do)
 		}
 	}
+	var priced []sighted
 	for _, p := range n.Priced {
 		_, number := grid.SplitOutage(p.Outage)
 		if number == 0 {
@@ -211,13 +212,14 @@ func (n *namedAudit) eachPair(toleranceFactor float64, do visit) (err error) {
 		if !found || n.events[number][0] == nil {
 			return fmt.Errorf("branch %d has a price for named contingency %d, which is not guarded against", p.Line, number)
 		}
-		once(at, n.events[number][0])
+		priced = append(priced, sighted{at, n.events[number][0], math.NaN()}) // which no floor rules out
 	}
 	var events [2][]*event
 	for _, number := range slices.Sorted(maps.Keys(n.events)) {
 		events[0], events[1] = append(events[0], n.events[number][0]), append(events[1], n.events[number][1])
 	}
 	scheduled, published := n.searchAt(0, n.Give, once), n.searchAt(1, n.Give.Published(), once)
+	scheduled.visitSighted([][]sighted{priced})
 	earlier, allowed := x.shortlists, allowances(toleranceFactor)
 	if n.aide != nil {
 		scheduled.runAfter(earlier[0], events[0], allowed[0])

@@ -117,12 +117,12 @@ func (x *exposure) factors(at int, f *fault) []float64 {
 }
 
 func (x *exposure) openedFactors(at int, f *fault) []float64 {
-	e, t := x.effectOf(f), x.targets[at]
+	e := x.effectOf(f)
 	if factors, known := e.factors[at]; known {
 		return factors
 	}
-	shares := make([]float64, len(f.opened))
 	if f.wide != nil {
+		shares := make([]float64, len(f.opened))
 		for i := range shares {
 			shares[i] = x.columnsOf(e)[i][at]
 		}
@@ -130,19 +130,49 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 	}
 	if breakers := x.besideOpened(f.trip); slices.Contains(breakers, at) {
 		x.findFactorsInKnots(e, breakers)
-		return e.factors[at]
+	} else {
+		e.factors[at] = x.plainFactors(at, f)
 	}
+	return e.factors[at]
+}
+
+// plainFactors works out openedFactors for a target that takes no fine parts. It changes nothing.
+func (x *exposure) plainFactors(at int, f *fault) []float64 {
+	shares := make([]float64, len(f.opened))
 	moves, coupled := x.movable(at)
 	if moves {
-		shares = f.carriedBy(&x.branches[t.index])
+		shares = f.carriedBy(&x.branches[x.targets[at].index])
 	}
 	for i := 0; coupled && i < len(shares); i++ {
 		if k, own := x.inside.line(f.opened[i].Branch); own {
 			shares[i] += x.inside.paths.Carried(k, []int{at}, x.inside.stiff || f.angles != nil)[0]
 		}
 	}
-	e.factors[at] = f.factorsFrom(shares, nil)
-	return e.factors[at]
+	return f.factorsFrom(shares, nil)
+}
+
+// A meeting is a target and a guarded fault.
+type meeting struct {
+	at int
+	*fault
+}
+
+// prepare works out on several cores the factors of some pairs that are about to be asked for one by one. In a large region each takes a millisecond.
+func (x *exposure) prepare(pairs []meeting) {
+	pairs = slices.DeleteFunc(pairs, func(m meeting) bool {
+		_, known := x.effectOf(m.fault).factors[m.at]
+		return known || m.wide != nil || slices.Contains(x.besideOpened(m.trip), m.at)
+	})
+	opened, fromLeads := make([][]float64, len(pairs)), make([][]float64, len(pairs))
+	dense.InRuns(len(pairs), x.skeleton.tripNs(x.regionIndex), func(from, to int) {
+		for i, m := range pairs[from:to] {
+			opened[from+i], fromLeads[from+i] = x.plainFactors(m.at, m.fault), x.leadShares(m.at, m.fault)
+		}
+	})
+	for i, m := range pairs {
+		x.effectOf(m.fault).factors[m.at] = opened[i]
+		x.effectOf(m.fault).keepFromLeads(m.at, fromLeads[i])
+	}
 }
 
 // movable reports whether an outage can move a target by way of the skeleton, and whether one of the region's own lines can directly.

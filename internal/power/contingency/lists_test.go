@@ -343,7 +343,13 @@ func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown in
 			return 0, 0, err
 		}
 		var seen []map[contingency.Name]float64
-		asAgent := func(i int) *contingency.Patch { return c.Skeleton().Patch(i, &s.views[i], g.under) }
+		asAgent := func(i int) *contingency.Patch {
+			p := c.Skeleton().Patch(i, &s.views[i], g.under)
+			if c == kept { // with other buses idle than there will be
+				p.Rehearse(&contingency.View{Network: s.views[i].Network})
+			}
+			return p
+		}
 		if seen, shown, err = s.audit(c, asAgent, briefs); err != nil {
 			return 0, 0, err
 		}

@@ -268,28 +268,37 @@ func (x *exposure) boundaryAngles(k *branch) []float64 {
 
 // fromLeadsOf is a target's H, for each of a guarded fault's leads.
 func (x *exposure) fromLeadsOf(at int, f *fault) []float64 {
-	e, atHome := x.effectOf(f), !x.isTie(at) && f.partOf(x.regionIndex) != nil
-	if known, isKnown := e.onTargets[at]; isKnown {
-		return known
+	shares, known := x.effectOf(f).onTargets[at]
+	if !known {
+		shares = x.leadShares(at, f)
+		x.effectOf(f).keepFromLeads(at, shares)
 	}
-	shares := make([]float64, len(f.leads))
-	if !atHome && !x.hasTerms(at) {
-		return shares
-	}
-	for h := range f.leads {
-		lead := &f.leads[h].branch
-		if x.hasTerms(at) {
-			shares[h] = x.skeleton.driven(&x.branches[x.targets[at].index], lead)
-		}
-		if atHome && lead.regionIndex == x.regionIndex {
-			k, _ := x.inside.line(lead.id)
-			shares[h] += x.inside.paths.CarriedFrom(k, []int{at}, x.inside.stiff)[0]
-		}
+	return shares
+}
+
+func (e *effect) keepFromLeads(at int, shares []float64) {
+	if len(shares) == 0 {
+		return
 	}
 	if e.onTargets == nil {
 		e.onTargets = map[int][]float64{}
 	}
 	e.onTargets[at] = shares
+}
+
+// leadShares works out fromLeadsOf. It changes nothing.
+func (x *exposure) leadShares(at int, f *fault) []float64 {
+	shares := make([]float64, len(f.leads))
+	for h := range f.leads {
+		lead := &f.leads[h].branch
+		if x.hasTerms(at) {
+			shares[h] = x.skeleton.driven(&x.branches[x.targets[at].index], lead)
+		}
+		if !x.isTie(at) && lead.regionIndex == x.regionIndex {
+			k, _ := x.inside.line(lead.id)
+			shares[h] += x.inside.paths.CarriedFrom(k, []int{at}, x.inside.stiff)[0]
+		}
+	}
 	return shares
 }
 

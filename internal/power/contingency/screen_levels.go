@@ -140,10 +140,17 @@ func (s *Skeleton) anglesFromHubs(hubs []int) dense.Matrix {
 
 // levelsFrom returns those of each branch that has terms.
 func (p *watched) levelsFrom(hubs []int, byBus dense.Matrix) [][]float32 {
-	s, levels := p.skeleton, make([][]float32, len(p.branches))
+	levels, batches := make([][]float32, len(p.branches)), (len(p.branches)+linesAtOnce-1)/linesAtOnce
+	dense.InRuns(batches, linesAtOnce*len(hubs), func(first, end int) { p.setLevels(levels, first, end, hubs, byBus) })
+	return levels
+}
+
+// setLevels does so for some batches of branches.
+func (p *watched) setLevels(levels [][]float32, first, end int, hubs []int, byBus dense.Matrix) {
+	s := p.skeleton
 	m, sum := s.mixers.Get().(*mixer), make([]float64, len(hubs))
 	defer s.mixers.Put(m)
-	for from := 0; from < len(p.branches); from += linesAtOnce {
+	for from := first * linesAtOnce; from < min(end*linesAtOnce, len(p.branches)); from += linesAtOnce {
 		some := p.branches[from:min(from+linesAtOnce, len(p.branches))]
 		mixed := m.mix(s, some, byBus.From(s.start[p.regionIndex], 0), len(hubs))
 		for i := range some {
@@ -170,5 +177,4 @@ func (p *watched) levelsFrom(hubs []int, byBus dense.Matrix) [][]float32 {
 			}
 		}
 	}
-	return levels
 }

@@ -81,12 +81,32 @@ func (c *Screener) eachName(names []Name, do func(i int)) {
 			byRegion[j] = append(byRegion[j], i)
 		}
 	}
-	byRegion = slices.DeleteFunc(byRegion, func(some []int) bool { return some == nil })
-	spread(len(byRegion), func(n int) {
-		for _, i := range byRegion[n] {
+	if !slices.ContainsFunc(byRegion, func(some []int) bool { return some != nil }) {
+		return
+	}
+	c.EachRegion(func(j int) {
+		c.prepareNamed(j, names, byRegion[j])
+		for _, i := range byRegion[j] {
 			do(i)
 		}
 	})
+}
+
+// prepareNamed takes the places of some names whose lines may be those of the region at an index.
+func (c *Screener) prepareNamed(regionIndex int, names []Name, places []int) {
+	var pairs []meeting
+	var x *exposure
+	for _, i := range places {
+		if f := c.guardedFault(names[i].Outage); f != nil {
+			x = c.named.sources[regionIndex].exposure()
+			if at, found := x.at[names[i].Line]; found {
+				pairs = append(pairs, meeting{at, f})
+			}
+		}
+	}
+	if x != nil {
+		x.prepare(pairs)
+	}
 }
 
 // Describe works out the pairs in the regions' notes, and those of some others that are real, in order. The caller sets Metered.

@@ -111,16 +111,25 @@ type sighted struct {
 	mostMW float64 // that the target may carry
 }
 
-// visitSighted passes over each pair that the visits before it have ruled out.
+// visitSighted takes each target's worst first, and passes over each pair that the visits before it have ruled out.
 func (s *search) visitSighted(runs [][]sighted) {
-	for _, run := range runs {
-		for _, pair := range run {
-			if !(pair.mostMW <= s.floorsMW[pair.at]) {
-				s.visit(pair.at, pair.event)
-			}
+	all := slices.DeleteFunc(slices.Concat(runs...), s.rulesOut)
+	slices.SortStableFunc(all, func(a, b sighted) int { return cmp.Or(a.at-b.at, cmp.Compare(b.mostMW, a.mostMW)) })
+	var likely []meeting
+	for i, pair := range all {
+		if i < newPerLine || all[i-newPerLine].at != pair.at {
+			likely = append(likely, meeting{pair.at, pair.fault})
+		}
+	}
+	s.prepare(likely)
+	for _, pair := range all {
+		if !s.rulesOut(pair) {
+			s.visit(pair.at, pair.event)
 		}
 	}
 }
+
+func (s *search) rulesOut(pair sighted) bool { return pair.mostMW <= s.floorsMW[pair.at] }
 
 // A scout estimates the pairs of some targets, beside other scouts. So it changes nothing of its search.
 type scout struct {

@@ -11,15 +11,8 @@ import (
 // many digits as it has before its point, and prices and overloads that it has magnified then miss their tolerances.
 // A central solve has every region's lines. It works out such a factor again from those, to the last digit.
 
-const (
-	// MostRoundedFactor is the largest that a dispatch takes from the equivalents.
-	MostRoundedFactor = 100
-	// MostHeldFactor is the largest that it applies to a held line's flow as the line's limit has rounded that.
-	MostHeldFactor = 1e4
-)
-
-// heldRoundingMW is the last digit of that limit, if the line has no rating.
-const heldRoundingMW = 1.2e-7
+// MostRoundedFactor is the largest that a dispatch takes from the equivalents.
+const MostRoundedFactor = 100
 
 // equivalentDigits is the share by which an equivalent may be off. Each bus that it leaves out adds a rounding: we have seen 6e-15.
 // This adds more than exactMW allows anyway only if an outage moves a line by tens of GW, or its gain is far above its factor.
@@ -37,9 +30,6 @@ func refinedBy(factor, blur float64) float64 {
 func refinedMW(factor, blur float64, lostMW ...float64) (mw float64) {
 	for _, flowMW := range lostMW {
 		mw += refinedBy(factor, blur) * math.Abs(flowMW)
-		if !within(MostHeldFactor/2, factor) {
-			mw += 2 * heldRoundingMW * math.Abs(factor)
-		}
 	}
 	return mw
 }

@@ -82,4 +82,5 @@ func (a *Agent) studyNetwork() {
 		r.optimiser.Expect(a.cfg.Expected(a.inbox.number).Under(roster.Settings.Market, nil))
 	}
 	r.optimiser.Study(factor(s))
+	r.optimiser.Rehearse()
 }
