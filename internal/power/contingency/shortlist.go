@@ -41,7 +41,7 @@ func (s *search) listing(r *roll, byNumber func(number int) *event) *shortlist {
 	return l
 }
 
-// runAfter is run for the pairs that may be over their floors by more than an allowance. The earlier search may be nil.
+// runAfter is run for the pairs that may be over their floors by more than an allowance. The events are ascending, and earlier may be nil.
 //
 // Take a pair that is not listed, and whose event's flows have since changed by d in all. It has moved by no more than its
 // target's own flow has, plus d times its factor. If d is within perFactorMW, the allowance covers all of that beyond the usual factor.
@@ -60,12 +60,12 @@ func (s *search) runAfter(earlier *shortlist, events []*event, a allowance) {
 			stirred = append(stirred, e)
 		}
 	}
-	clear := func(at int) bool {
+	covered := func(at int) bool {
 		wasMW := max(earlier.floorsMW[at], math.Abs(earlier.flowsMW[at]))
 		return wasMW+math.Abs(s.flowsMW[at]-earlier.flowsMW[at])+a.usualFactor*mostMW <= s.floorsMW[at]+a.slackMW
 	}
-	s.runWhere(clear, stirred)
-	s.runWhere(func(at int) bool { return !clear(at) }, events)
+	s.runWhere(covered, stirred)
+	s.runWhere(func(at int) bool { return !covered(at) }, events)
 	for _, pair := range earlier.pairs {
 		if i, has := slices.BinarySearchFunc(events, pair.number, func(e *event, number int) int { return e.number - number }); has {
 			s.visit(pair.at, events[i])
@@ -75,14 +75,14 @@ func (s *search) runAfter(earlier *shortlist, events []*event, a allowance) {
 
 // runWhere searches only some targets.
 func (s *search) runWhere(searched func(at int) bool, events []*event) {
-	some, any := *s, false
+	some, needed := *s, false
 	some.floorsMW = slices.Repeat([]float64{math.Inf(1)}, len(s.floorsMW))
 	for at, floorMW := range s.floorsMW {
 		if !math.IsInf(floorMW, 1) && searched(at) {
-			some.floorsMW[at], any = floorMW, true
+			some.floorsMW[at], needed = floorMW, true
 		}
 	}
-	if any && len(events) > 0 {
+	if needed && len(events) > 0 {
 		some.run(newRoll(events, len(s.skeleton.regions)))
 	}
 }

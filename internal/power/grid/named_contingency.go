@@ -17,8 +17,7 @@ const (
 	MaxNamed            = 1 << 16
 	MaxMembers          = 32
 	MaxContingencyBytes = 128
-	// MaxWithGens bounds the members of all those that lose a generator. A replica keeps a number for each
-	// of them and each line of its region.
+	// MaxWithGens bounds the members of all those that lose a generator. No bound rules one of those out in its own region.
 	MaxWithGens = 1 << 14
 )
 
