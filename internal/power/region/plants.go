@@ -17,8 +17,12 @@ import (
 const fullMW = 2e-10
 
 // startAwards gives a new book the awards of the last interval, as far as its outputs leave room, and their prices.
-func (r *Region) startAwards(b *book) {
+// Before the first interval it has only the prices of a slice, which may be nil.
+func (r *Region) startAwards(b *book, slice *model.Slice) {
 	if r.kept == nil {
+		if slice != nil {
+			b.paid = slice.EntryPrices().Paid()
+		}
 		return
 	}
 	b.paid = r.kept.paid

@@ -40,7 +40,7 @@ func (r *Region) carryOver(s *state, prices []float64) {
 		s.supplies[i].anchor = prices[u.BusIndex]
 	}
 	if s.book.exact() {
-		s.book = r.startBidding(s.supplies, prices)
+		s.book = r.startBidding(s.supplies, prices, nil)
 	} else if s.book != nil {
 		s.book = r.sketch(s.supplies)
 	}

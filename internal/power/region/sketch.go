@@ -12,7 +12,7 @@ import (
 // matter. The next finds the prices under those limits, to within a cell. Only then does the region bid any exact offer, and
 // start a new book for that. See journal/decisions/sketches.md.
 //
-// A sketch has no reserves, and has shortages and surpluses only as aggregates.
+// A sketch has reserves, shortages and surpluses only as aggregates, and so shows no generator's rooms.
 
 const (
 	// A curve is halved so many times at most, so that its detail cannot make a sketch large.

@@ -10,10 +10,10 @@ import (
 
 // addRequirements appends the rows of each requirement for reserve that any region has an obligation for.
 //
-// An ADMM report offers no reserve, and nor does a sketch. While any region sends one, the market has no requirements:
+// An ADMM report has no entries, so it offers no reserve. While any region sends one, the market has no requirements:
 // they would seem to be short, and their prices would draw out every offer of the regions that do bid.
 func (m *Problem) addRequirements() {
-	if len(m.ReserveRules().Products) == 0 || m.AnyReport(func(r *model.Report) bool { return len(r.Slopes) > 0 || model.Sketches(r) }) {
+	if len(m.ReserveRules().Products) == 0 || m.AnyReport(func(r *model.Report) bool { return len(r.Slopes) > 0 }) {
 		return
 	}
 	rules := m.ReserveRules()
