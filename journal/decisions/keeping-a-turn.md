@@ -117,4 +117,9 @@ The rule above let a liar slow an interval by 17 s, where the promise had been 1
 The longest round had stood in because a witness seldom timed a solve. But the leader and the witnesses that [solve beside it](beside.md) now time every one, and they are a majority.
 The remaining witnesses only check, so on a very hard day they may sign that they are done, which ends no turn. It does if the witness that solves lies, and that costs one change of leader.
 
-The waits for answers matter less since [a cold start has half the rounds](sketches.md), and a pool with large reports has a longer share. A pool under `admm` on slow lines may change its leader once in each share, as it did before the rule.
+**We guessed that the waits for answers no longer mattered,** since [a cold start has half the rounds](sketches.md). But `worst` runs at a deadline of 60 s, where its default is three minutes, and so has a share of 10 s and not 20.
+Its honest leader lost its turn in each of three cold starts on a quiet machine, and they took 31.2 to 33.1 s. Beside its solves that interval has some 14 s of large reports, copies and the large region's own work.
+A witness cannot tell those from a leader that keeps a report or a copy back. So a pool whose deadline does not fit the sum keeps the longer bound, once it has had a long solve, and that is E13.
+To close it, a witness would have to work out from the sizes what each report and copy needs.
+
+A pool under `admm` on slow lines may change its leader once in each share, as it did before the rule.

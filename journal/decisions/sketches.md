@@ -24,7 +24,7 @@ and its only merit here is that it works from offers that are blurred to $1. **A
 A region that knows no prices opens with a **sketch** (`region/sketch.go`). It bids each generator as a line across the cells that hide its offer, and a curve as up to eight such lines.
 It screens its lines and pairs in every answer. After two rounds it starts a new book of exact bids, from the outputs and prices of the second.
 
-No message has changed. A sketch is a report with bids whose clock is short of `BidStep`. Its bids may only grow, like any, but for that one step. No round with a sketch can be closing, or has reserves, and a sketch is not held to the offer cap.
+No message has changed. A sketch is a report with bids whose clock is short of `BidStep`. Its bids may only grow, like any, but for that one step. No round with a sketch can be closing, and a sketch is not held to the offer cap.
 A region whose sketch is too much for its line takes two ADMM rounds instead.
 
 ## What it gains
@@ -51,6 +51,18 @@ Rounds before the final one, and the exact offers of generators in the last, in 
 | the mean of the rounds | 8.5 | **4.5** | 4.6 | 4.3 | 5.5 | 4.9 |
 
 The windows say how near its price a unit must be to stay where the sketch left it, and so show its offer. With all of them staying, `forty` took 6 rounds for 10, its large region sent 2.9 MB for 5.8, and `worst` took 6.
+
+Reserves were at first left out of a sketch, as they are of ADMM rounds, and the table is of that. With their aggregates in it, the first exact book knows their prices. `worst` then takes 6 rounds for 7, and `shortage` 6 as before.
+
+On 32 quiet cores, with seed 884213, `1b91ac16` and these changes on it took turns. That was without the reserves, and with [a leader's strict share](keeping-a-turn.md#back-to-one-share). No run was judged.
+
+| cold, s | before | after | rounds, with the final one |
+| --- | --- | --- | --- |
+| `brief` | 2.33, 2.17, 2.16 | 1.34, 1.38, 1.36 | 10; 5 |
+| `forty` | 16.69, 15.63, 15.22 | 12.34, 13.17, 12.44 | 11; 6 |
+| `worst` | 31.15, 29.62, 29.53 | 31.18, 33.14, 31.75, each with a change of leader | 12; 8 or 9 |
+
+**At 70,000 buses the rounds that went were the leader's cheapest.** In `worst` it solves for as long as before, in one process: four auctions that each take in thousands of limits or offers.
 
 ## What it shows
 
