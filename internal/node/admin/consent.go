@@ -99,7 +99,7 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err := cmp.Or(checkDirections(p.Newest(), next), checkNumbersAreKept(p, next), c.checkCompensation(p.Newest(), next)); err != nil {
 		return err
 	}
-	if err := checkNewStandbys(p, next); err != nil {
+	if err := CheckStandbys(p.Newest(), next, nil); err != nil {
 		return err
 	}
 	if err := checkStaysHeld(p.Newest(), next); err != nil && !c.AllowRefusals {

@@ -22,14 +22,6 @@ func NewStandbys(now, next *pool.Roster) (regions []int) {
 	return regions
 }
 
-// checkNewStandbys counts those of amendments that wait too, but only for an amendment that adds to them.
-func checkNewStandbys(p *pool.Pool, next *pool.Roster) error {
-	if len(NewStandbys(p.Newest(), next)) == 0 {
-		return nil
-	}
-	return CheckStandbys(p.Current(), next, nil)
-}
-
 // CheckStandbysOffline is CheckStandbys with no word from the replicas. It takes every standby to be away.
 func CheckStandbysOffline(now, next *pool.Roster) error {
 	worst := new(replica.Snapshot)
@@ -43,9 +35,6 @@ func CheckStandbysOffline(now, next *pool.Roster) error {
 // away now. A copy is away unless most replicas have a link to it. With no accounts, none is taken to be.
 func CheckStandbys(now, next *pool.Roster, accounts []*replica.Snapshot) error {
 	added := NewStandbys(now, next)
-	if len(added) == 0 {
-		return nil
-	}
 	isAway := func(region int, away func(*replica.Snapshot) []int) bool {
 		linked := 0
 		for _, account := range accounts {

@@ -84,3 +84,20 @@ func TestStandbysThatLackTheirNewKeysCannotStopThePool(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbysThatAreAwayHoldUpOnlyWhatAddsToThem(t *testing.T) {
+	p := pooltest.New(4, 2)
+	first := p.Pool.Current()
+	p.SetStandbys(true, 1, 2, 3)
+	now, away := p.Pool.Current(), slices.Repeat([]*replica.Snapshot{{FollowersAway: []int{1, 2, 3}}}, 3)
+	giveUp, err := p.Pool.Preview(p.StandbysDraft(false, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckStandbys(first, giveUp, away); err != nil {
+		t.Error("a new standby counts twice, or one that goes still counts:", err)
+	}
+	if err := CheckStandbys(now, giveUp, away); err != nil {
+		t.Error(err)
+	}
+}

@@ -27,6 +27,15 @@ func (b *bench) standbysClaim(run uint64) vault.Note {
 	return claim
 }
 
+// pleas makes those that a replica with a claim passes on.
+func (b *bench) pleas(claim vault.Note) func(run, interval uint64, by pool.Party) *message.Watch {
+	return func(run, interval uint64, by pool.Party) *message.Watch {
+		p := &message.Plea{Run: run, Interval: interval}
+		p.Signature = b.p.Secret(by).Sign(p.Digest(b.p.Pool.Fingerprint()))
+		return &message.Watch{Claim: claim, Plea: p}
+	}
+}
+
 func (b *bench) claims(from int, m *message.Watch) bool {
 	b.send(from, m)
 	return b.notes(machine.Claimed)
@@ -54,11 +63,7 @@ func TestAFollowerClaimsOnlyOnAMajoritysFreshWordAboutTheNewestRun(t *testing.T)
 
 func TestAFollowerHeedsOnlyItsSpeakersPleaAndOnlyIfItIsFed(t *testing.T) {
 	b, claim := following(t)
-	plea := func(run, interval uint64, by pool.Party) *message.Watch {
-		p := &message.Plea{Run: run, Interval: interval}
-		p.Signature = b.p.Secret(by).Sign(p.Digest(b.p.Pool.Fingerprint()))
-		return &message.Watch{Claim: claim, Plea: p}
-	}
+	plea := b.pleas(claim)
 	for i, m := range []*message.Watch{plea(7, 1, pool.Replica(1)), plea(6, 1, b.self), plea(7, 2, b.self)} {
 		if b.claims(1, m) {
 			t.Fatalf("false plea %d is heeded", i)
@@ -105,5 +110,53 @@ func TestAFollowerVotesOnlyForAnOutlineThatIsWhatItsHeaderSays(t *testing.T) {
 	}
 	if !signs(final.Header, &message.Outline{Head: &final.Draft.Head}) || sent[message.Share](b).Sealed {
 		t.Error("it does not vote for the dispatch, or seals it")
+	}
+}
+
+func TestAPleaThatWaitsForTheFeedCountsOnlyWhileItIsTheNewestRunsAndIsOfTheOpenInterval(t *testing.T) {
+	for name, heeded := range map[string]bool{"old pleas": true, "a later claim": false, "two outcomes": false} {
+		b, claim := following(t)
+		plea := b.pleas(claim)
+		b.cfg.Fed = func(uint64) bool { return false }
+		b.send(1, plea(7, 1, b.self))
+		switch name {
+		case "old pleas": // a liar would push the true one out
+			b.send(2, plea(6, 1, b.self), plea(7, 5, b.self))
+		case "a later claim":
+			b.send(2, &message.Watch{Claim: b.standbysClaim(8)})
+		default:
+			b.send(1, decision(b.p.Save(), 0))
+			b.send(1, decision(b.p.Save(), 0))
+		}
+		b.cfg.Fed = nil
+		if b.claims(3, &message.Watch{Claim: claim}) != heeded {
+			t.Errorf("after %s, heeded should be %t", name, heeded)
+		}
+	}
+}
+
+func TestARegionThatHasLeftHeedsNoPlea(t *testing.T) {
+	b, claim := following(t)
+	plea := b.pleas(claim)(7, 1, b.self)
+	if b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Remove(1)}}, plea); b.speaking.plea.Run != 0 {
+		t.Error("it keeps the plea")
+	}
+}
+
+func TestAStandbyThatThePoolDoesNotListClaimsNothing(t *testing.T) {
+	b := started(t)
+	b.standby, b.stored, b.events = true, map[string][]byte{}, nil
+	b.restart()
+	if b.admit(); b.vault.writer.Phase() != vault.Idle {
+		t.Error("it has claimed the first copy's vault")
+	}
+}
+
+func TestAFollowerShowsNoOutlineThatItsLeaderDidNotSign(t *testing.T) {
+	b, _ := following(t)
+	forged := b.p.Open().Round().Header
+	forged.Signature[0]++
+	if b.send(1, &message.Outline{Header: forged}); sent[message.Share](b) != nil {
+		t.Error("it passes the header on")
 	}
 }

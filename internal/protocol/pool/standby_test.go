@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -68,10 +69,37 @@ func TestAStandbysKeysMustBeItsRegionsOwn(t *testing.T) {
 	other := r.Agents[1].Standby
 	for i, change := range []func(*pool.StandbyKeys){
 		func(k *pool.StandbyKeys) { k.Link, k.LinkProof = other.Link, other.LinkProof },
+		func(k *pool.StandbyKeys) { k.Link, k.LinkProof = pool.Key{1}, pool.Signature{1} }, // of small order
 		func(k *pool.StandbyKeys) { k.First = other.First },
 		func(k *pool.StandbyKeys) { k.Second = other.Second },
 	} {
 		m := pooltest.Changed(r.Agents[0], func(m *pool.Member) { change(m.Standby) })
 		pooltest.Expect(t, string(rune('a'+i)), m.Verify("Example"), "key")
+	}
+}
+
+func TestAReplicaHasNoStandby(t *testing.T) {
+	p := pooltest.New(4, 2)
+	m := *p.Pool.Current().Replicas[0]
+	m.Standby = new(pool.StandbyKeys)
+	pooltest.Expect(t, "a replica", pool.Enrol("Example", m, p.Secret(m.Party)).Verify("Example"), "only an agent")
+}
+
+func TestWithStandbysOnlyARegionsCopiesVoteAndForTwoHalvesInAll(t *testing.T) {
+	r := pooltest.New(4, 2, pooltest.WithStandby).Pool.Current()
+	for _, stranger := range []pool.Party{pool.Agent(9), pool.Replica(1)} {
+		if v := r.Voter(stranger, 1); v.Halves != 0 {
+			t.Errorf("%+v", v)
+		}
+	}
+	if r.HalvesOf(r.RoundKeys()) != 0 {
+		t.Error("a key beyond the last counts")
+	}
+	signers := bls.NewBitmap(r.RoundKeys())
+	for _, key := range []int{0, r.Voter(pool.Agent(1), 1).Key, r.Voter(pool.Standby(1), 1).Key} {
+		signers.Set(key)
+	}
+	if halves := r.HalvesIn(signers); halves != pool.WholeVote {
+		t.Errorf("one region's three keys count for %d halves", halves)
 	}
 }
