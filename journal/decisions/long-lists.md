@@ -212,9 +212,10 @@ contingency whose branches are another region's, as they can a single outage. No
 | step | files | why |
 | --- | --- | --- |
 | Bound a trip that opens a tie which is a breaker, or that splits a knot and loses a unit | `lift.go`, `docket.go` | Those are still wide. The first needs ports in two regions, and the second two more kinds of list. |
-| Keep a region's columns for its lost units | `pickup.go` | They are solved again after a switching anywhere: 1.5 s in each party that has a region of 16,000 buses. Only their boundary's share changes. |
 | Send only a switching's product | `known.go`, `known_parts.go` | A region that switches has all its lines sent again. After a storm in `worst`, one agent is sent 2.9 MB. |
-| Sharpen by trails | `named.go` | A trip with gains over 1,000 takes fine solves of the skeleton in every reader. |
+| Sharpen by trails | `trip.go` | A trip with gains over 1,000 takes fine solves of the skeleton in every reader. |
 | A higher cap on nodes that only breakers part | `grid/size.go`, `pool` | An enrolment lists buses and lines by number, so nobody else can tell which are breakers. They count as buses. |
 | Time limits that fit a period above 100,000 buses | `protocol/limits` | They add up to 6 minutes at 140,000 buses, and 10 at 200,000. |
-| Cut the package; have another attack the messages | | Not begun. |
+| Have another attack the messages | | Not begun. |
+
+[shortlists.md](shortlists.md) goes on from here.

@@ -56,7 +56,7 @@ A factor or a gain must have the same bits everywhere, so none may be updated. B
 | an agent's factor: afresh, as before | 8 | 18 | 45 |
 | its patch: before; after | 1; 1.5 | | 21; 14 |
 
-The near lists are only bounds, so they are kept, and widened by what the switching can have changed: see `contingency/switching.go`. Old shares rule out most outages,
+The near lists are only bounds, so they are kept, and widened by what the switching can have changed: see `contingency/screen_switching.go`. Old shares rule out most outages,
 and new ones are worked out for the rest. Refreshing every share that an audit might read cost 1.1 s at 70,000 buses, so audits use old shares too.
 A witness studies a large new network as soon as it has the reports, and screens after the first round. That was not timed by itself.
 
