@@ -61,7 +61,8 @@ func TestEveryKindOfMessageIsShownInAListedScript(t *testing.T) {
 	}
 	for _, name := range message.Names() {
 		// No simulated pool has dispatched under a past format, and no script's equivalents or lines are large enough to go by differences.
-		if name == "PastStandIn" || name == "Switching" || name == "Rewiring" {
+		// No state machine sends an Advisory: a node puts an outlook's messages in those.
+		if name == "Advisory" || name == "PastStandIn" || name == "Switching" || name == "Rewiring" {
 			continue
 		}
 		if !regexp.MustCompile(`(?m)^(agent|replica).* -> .* ` + name + `\b`).MatchString(all) {
