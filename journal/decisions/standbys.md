@@ -1,13 +1,12 @@
 # Hot standbys with half votes
 
-**The problem.** A standby is a cold folder. When a control centre dies, its region is held until someone types `takeover`, and a pool of three refuses every interval meanwhile.
+**The problem.** A standby was a cold folder. When a control centre died, its region was held until someone typed `takeover`, and a pool of three refused every interval meanwhile.
 [A draft that moved the vote by itself](standby.md) saved two dispatches behind one partition.
 
 **The choice.** Both copies vote all the time, with half a vote each. Only the right to speak for the region moves, so a wrong failover cannot fork.
 The [models](../../model/README.md#two-copies-of-an-agent) found that design safe, once it had the further rules that are in bold below.
 
-**Where it stands.** The product counts votes in one place, `pool.Voters`, and an agent with a cold standby [seals only what its vault has confirmed](../bugs/inputs/slow-disk-lost-a-sealed-bid.md#a-takeover-after-the-seal).
-For a pool with no standby, those two changed no frame and no time in 12 seeds of mixed faults. The rest is [a patch, with a list of what is left](standbys/README.md).
+**Where it stands.** It is built, and `takeover`, terms and `--old-copy-is-off` are gone. [What has been run](#what-has-been-run) and [what is left](#what-is-left) are below.
 
 ## The options
 
@@ -35,7 +34,7 @@ A pool has *n* regions and a quorum of *q*. What the further searches added or c
 5. A standby is *seated*, and votes, only if the roster that the outcome before was made under lists it too. Until then its first copy has both halves.
    - **The roster that confirmed that outcome has no say** (`SEATED_BY_CONFIRMERS`).
    - Of the standbys in **any roster that can still commit**, an amendment removes or replaces one at most (`REMOVALS_IN_A_ROW`).
-     **Those rosters go back to the one that made the newest outcome.** Today `signer.Review` goes back only to the one that confirmed it (`OLDEST_BY_CONFIRMERS`).
+     **Those rosters go back to the one that made the newest outcome.** `signer.Review` went back only to the one that confirmed it (`OLDEST_BY_CONFIRMERS`).
    - **A removed standby's key never comes back** (`RETIRED_KEY_RETURNS`).
    - **While a standby waits for its seat, a probe counts its first copy as one half, and the standby as none** (`PROBE_BY_OWN_SEATS`), unless both answer.
    - **A standby is sighted only once it holds the outcome that seats it, and the leader shakes hands again after that** (`SEEN_BEFORE_SEATED`, `HANDSHAKE_OUTLASTS_SEATING`).
@@ -80,3 +79,137 @@ A pool has *n* regions and a quorum of *q*. What the further searches added or c
 Notices with a standby, two turns and restarts outgrew 7 GB, and were not searched to the end.
 
 Votes, seats, inputs and the trigger are separate models. `waiting` bounds the wait, but does not show that the replicas charge nobody for it.
+
+## How it is built
+
+| | |
+| --- | --- |
+| Keys | Both copies derive all their keys from the region's one seed, so a rotation renews both. The roster lists the standby's link key, and a half key for each copy. |
+| Seats | The first copy votes with the region's whole key until the standby is seated, and then with its half key. So a bitmap can be counted without knowing the outcome before, and no copy sends two shares. A region counts two halves at most. |
+| A new standby | is one that some roster since the outcome before did not list. So one that is removed and enrolled again needs no new key, and a lost one is rebuilt like any agent. |
+| The replica | addresses roles. `pool.Agent` is a region's speaker, and `pool.Standby` its follower, and `replica/speakers.go` swaps them on the way in and out. Attendance, reports and seals therefore did not change. |
+| The speaker | is the copy of the newest claim that the replica holds. A note names its copy by a `Term` of 1. A report does not name its run: its date already decides between incarnations. |
+| A follower | gets an `Outline` of each round, the certificates, locks, receipts and outcomes. A replica's `Watch` tells it of silence, and carries a `Plea`. |
+| `tieline handover` | leaves a file in the folder, which the agent removes once it speaks. |
+| A held feed | is in `inputs/following.go`: 288 intervals and 16 MiB, in memory. It never replaces a list or a file's rows, or undoes a deletion, which the speaker therefore notes in the vault. Its token is checked again when it is used. It fills the interval of an intent only if the vault had too little to bid, since the old speaker may otherwise have sealed. No model has these rules. |
+| A follower's setup | Between intervals it asks for the vault's notes every 5 s, with an empty `Offer`, and fetches the entries. It goes by the withdrawn tokens, settings and `region.json` that it finds. |
+| The folder | `config.json` says `"standby": true`. That copy refuses to rotate or consent, and its backup is not the first copy's. `pool rotate --no-standby` gives it up. An old `site.json` only keeps a cold standby from starting. |
+| Operators see | `followers_away` in a replica's status, "No backup" in the console, five metrics and `TielineStandbyAway`. The procedure is "Running a standby". |
+
+The first 300 or so seeds of losing either copy found three faults, which the model lacks because its links break both ways at once:
+
+- A speaker that is heard but hears nothing pleaded only when it next wrote. Now it pleads after 1.5 s without a word in an open interval, and the replicas answer one that is kept waiting.
+- Such a speaker also misses an outcome, so its plea named an interval that was over. A plea now counts for the next too.
+- A follower that had signed a round and then claimed never showed that round as the speaker, and the leader waited out its turn.
+
+## Slow steps, disks and lines
+
+An agent's loop says nothing while it computes or syncs, and its status waits behind a large report. At first that counted as silence, and the wait for a takeover was lengthened by the largest region's work.
+That is wrong both ways: a small region waits too long, and a large one that is slower than the estimate loses the role to a copy that must begin the same work from cold.
+
+So the node sends `Busy` from beside the loop, in the urgent lane. A step is excused until the deadline, since the other copy would have the same to compute. A sync is excused for half the patience, so a disk that hangs loses the role in time.
+Twice the longest recent sync is added to that, or two slow disks would pass the role to and fro.
+
+These are four regions under steady feeds in the simulator, over three intervals:
+
+| whose syncs take | moves | the intervals | with no standbys |
+| --- | --- | --- | --- |
+| one speaker's, 1 s | 0 | 1.3 to 3.2 s | 2.2 to 4.2 s |
+| one speaker's, 3.5 s | 0 | absent from two | absent from three |
+| one speaker's, 8 s | 1 | 4.3 s, and then 0.3 s | absent from three |
+| both copies', 8 s | 1 | absent from three | absent from three |
+| every agent's, 2 s | 0 | 18 to 33 s, one absence | 38 to 55 s, one absence |
+
+Slow replicas were the worse case, and we had not expected it. Each row adds one change to the row above, with every replica's syncs at 2 s. With no standbys those intervals take 9 to 18 s.
+
+| | moves | saved |
+| --- | --- | --- |
+| as first built | 12 | 1 of 3 |
+| A replica passes on only a plea that outlasts its own lag. | 5 | 2 |
+| Its keeper, which pauses while the rounds need a slow disk, runs while a seal waits for it. | 4 | 3, in 19 to 29 s |
+
+The last moves came from writes that the pause had held up through a whole interval. A speaker now begins to count afresh at each outcome, and a paused replica passes on no plea. Syncs of 3.5 s then lose no interval.
+A pool with standbys is still slower on such disks: with syncs of 1 s an interval takes up to 21 s, against 6 s.
+
+On real processes, 70,000 buses in 40 regions, one of 15,000, on lines of 10 Mbit/s, had no move in a cold interval, two calm ones and a switching.
+
+## What a takeover must not bid
+
+**An edit.** With terms, a takeover made every other folder an old copy. Without them, an edit in a stopped folder lay in wait, and was bid at some later failover, at night.
+We weighed having a copy with an edit claim when it starts, as a restart bids an edit in a region with no standby. But then a machine that comes back after weeks takes the role and changes the bid by itself.
+So a copy that finds the other's write at the head of the vault goes by the vault's setup, unless it was asked to speak.
+
+**An old file.** A follower offered no files until it spoke, and then took any that had been written since its start for new. So one whose feed had stopped put its last file in the place of the speaker's newer one.
+The first test of a follower's files found that. It now notes each version that it sees in the vault, and a file counts only if it came after.
+
+## Standbys that never start
+
+A standby is seated by any outcome of its roster, whether or not it runs, and removing one takes an outcome. So too many that never start would stop the pool. So would too many that lack their regions' new keys.
+`propose` and `consent` take no more of both kinds than the pool has halves to spare. `consent` also counts the copies that most replicas have no link to, and with `--offline` every standby.
+
+That is a check of the commands, and not a rule of the protocol. The way out needs no outcome: make the standbys again from their first copies, and start them.
+Seating a standby only once it has signed would need a record of that in each outcome, and a new model. It would not help against one that stops a moment later.
+
+## The cost at 400 regions
+
+These are `goc10000-400-wan`, with `tieline drill --standbys` and without, in turn on a quiet machine of 32 cores. Each figure is the median of five warm intervals. The standbys share those cores, as real ones would not.
+
+| | no standbys, s | 400 standbys, s | ratio of the medians | the standbys' processor time, s |
+| --- | --- | --- | --- | --- |
+| as first built, with `Busy` | 0.60, 0.62, 0.65 | 0.80, 0.83, 0.84 | 1.34 | 24 to 26 |
+| with the three changes below | 0.57, 0.57, 0.58 | 0.63, 0.65, 0.70 | 1.14 | 13 to 16 |
+
+- Each half key was derived again for every signature, which takes a multiplication in G2. It is now derived once.
+- A follower gets no certificates in an interval's first four rounds.
+- `Busy` goes only to a replica that has been sent nothing for 0.5 s, and a `Watch` answers only a word that has just come.
+
+The three were timed only together. The last two cut the standbys' processor time from 22.2 to 20.7 s on a busy machine, so most of the gain is the first's. The second row also has a cold start of five rounds and not ten, which its processor time includes.
+A follower still costs about 25 messages an interval. Briefing only as many followers as the quorum needs would save half of those. We did not build it, since the rest would be asked late just when many copies have failed.
+
+## A region with no standby
+
+Its seal does not wait for the vault, so its saved bid can have a change that was never confirmed, which is L5. We tried the wait for every region.
+`TestAgentsWithSlowDisksAndSteadyFeedsHaveTheirIntervalsSaved` then leaves a region out, and every pool would have the slowness on slow replicas that is shown above. A lost export is the smaller harm.
+To end it at no cost, the entries would have to travel ahead of the seal, and a new run would have to find entries that no note names.
+
+## What has been run
+
+| in the simulator | seeds | result |
+| --- | --- | --- |
+| Either copy is killed, frozen or cut off at some message | 81000 to 82999 | Each interval is saved within 10 s, with nobody absent or named. The fault's moment came in 1,789. |
+| 40 regions lose a replica and 14 speakers at once, under steady feeds | 84000 to 84005 | saved in 2.3 to 3.2 s, with nobody absent, and every confirmed input in its bid |
+| 1,000 handovers under steady feeds | one run | no interval missed, no input lost, nobody named |
+| All first copies are split from all standbys; a leader keeps the old speaker; one liar cries silence; a link flaps; every standby is enrolled in a partition | 84000 to 84099, each | pass |
+
+In 7 of those 100 seeds the old speaker had a change on its way when the test cut it off, and rightly did not seal. The test demands its seal, so it now stops that feed a second sooner.
+
+The first row was run before the second reading's fixes, and the others after the first of them. A seed takes 2 s of a core, and only that row had 2,000.
+A pool with no standby had the same frames at the same times in 12 seeds of mixed faults, with half votes and without. That was not repeated after `Busy`, which only a speaker with a standby sends.
+
+| on real processes | result |
+| --- | --- |
+| In a pool of three, a speaker, a first copy that follows or a standby that follows is killed, frozen or cut off, in the first, the final or the confirming round | All 72 intervals are optimal, with nobody absent. A lost speaker makes one take about 1.8 s. |
+| All first copies, or all standbys, are cut off for 6 s, and the others have every replica | Nothing is saved meanwhile. |
+| Three regions lose one centre and the leader, and seven lose three and the leader | saved, with nobody absent |
+| 40 regions of 2,000 buses, on the clock, lose the leader and 14 speakers in the first round | saved in 2.34 s, with nobody absent. The judge finds the optimum of the inputs, which were sent once an interval. |
+| Seven regions under feeds: a freeze, handovers both ways, and kills of either copy, with 3 and 5 replicas | Every write that got 204 is there. |
+| The deployment guide, as written | passes |
+
+## Tests that went with terms
+
+| | |
+| --- | --- |
+| Deleted with terms | `vault/move_test.go` and the move in scenario 26. In `sim`, an old copy that comes back, a liar that would stop an agent, takeovers behind a partition, and the case "standbys" of lost disks. In `agent`, the two of a standby that waits. In `node`, an edit through a takeover, a cold standby among several folders, and an old copy after new keys. In `folder`, the mark and the term. In `live`, two takeovers behind a partition. |
+| Written again | `TestATakeoverDoesNotBidAnEditThatTheAgentNeverRanOn`, for two copies that run. |
+| Moved to hot standbys | The rest of `standby_test.go` in `sim` and `live`, `agent/record_test.go` and `standby.txtar`. |
+| Now a plain restart | The other uses of a takeover in `moved_setup_test.go` and `copied_folder_test.go`. |
+
+## What is left
+
+- A follower gets no detours, so a broken link to the leader can make its half late. Only a speaker's word overrules a notice.
+- On demand, a speaker with no feed cannot tell that an interval is open, and does not plead.
+- A follower that has never been sent loads counts as fed, since its feed may be files.
+- A takeover needs 1.5 s and a claim. With a patience under 2 s, the region can be left out of that interval.
+- A follower's empty `Offer` gets a receipt each time. Only its share of the replica's loop bounds that.
+- A first copy that is made again may not know of the old one's last consent, like one that is restored from a backup.
+- Without terms, only the roll call keeps an old folder of a region with no standby from running beside the live one.

@@ -308,7 +308,9 @@ func TestALeaderThatKeepsTheOldSpeakerSavesNoBidThatLacksAConfirmedInput(t *test
 		old, leader := p.agents[0], p.leader()
 		p.corrupt(leader.party)
 		p.trouble(old)
-		p.idle(p.pool.Current().Settings.Opening(2).Sub(epoch.Add(p.now)) - 3*time.Second)
+		p.idle(p.pool.Current().Settings.Opening(2).Sub(epoch.Add(p.now)) - 4*time.Second)
+		old.desk.held = false // so that it has no change to wait for, once the last is confirmed
+		p.idle(time.Second)
 		sealedByOld := map[pool.Hash]bool{}
 		p.sever(func(pk packet) bool {
 			if m, is := pk.Message.(*message.Share); is && m.Sealed && pk.From == old.party {
@@ -324,7 +326,6 @@ func TestALeaderThatKeepsTheOldSpeakerSavesNoBidThatLacksAConfirmedInput(t *test
 			}
 			return pk.To == leader.party && (pk.From == old.other.party || ofVault(message.Name(pk.Message)))
 		})
-		old.desk.held = false // so that it has no change to wait for
 		p.within(3*time.Second, func() bool { return old.other.desk.confirmed > old.desk.made })
 		if old.other.desk.confirmed <= old.desk.made || old.follows() {
 			t.Fatal("the two copies do not both speak before the opening")
