@@ -69,6 +69,8 @@ A replica's peak was 2.5 to 3.0 GB without, and 2.2 to 2.4 with. The large agent
 
 **The storm's first solve got no quicker,** though it takes less processor. The last two changes followed from that.
 
+With all seven, `judge-large` passed the five intervals of a drill of `10k+giant=22+regions=40+breakers=10+named=4300+lost-units=430+storm=30+thin=10`, on seed 660418.
+
 ## Bytes, by the length of the list
 
 One drill each of `70k+named=N+lost-units=N/10+switch=10+thin=10`, seed 660417, interval 3, which had two rounds in both.
