@@ -119,7 +119,8 @@ The remaining witnesses only check, so on a very hard day they may sign that the
 
 **We guessed that the waits for answers no longer mattered,** since [a cold start has half the rounds](sketches.md). But `worst` runs at a deadline of 60 s, where its default is three minutes, and so has a share of 10 s and not 20.
 Its honest leader lost its turn in each of three cold starts on a quiet machine, and they took 31.2 to 33.1 s. Beside its solves that interval has some 14 s of large reports, copies and the large region's own work.
-A witness cannot tell those from a leader that keeps a report or a copy back. So a pool whose deadline does not fit the sum keeps the longer bound, once it has had a long solve, and that is E13.
+A witness cannot tell those from a leader that keeps a report or a copy back. So a pool whose deadline does not fit the sum keeps the longer bound, if it has a large region or has had a long solve, and that is E13.
+The first of those came of the simulator: with the strict share, an honest large region that took 2.4 s over each answer was left out on one seed of eight, once a liar had made the pool hurry.
 To close it, a witness would have to work out from the sizes what each report and copy needs.
 
 A pool under `admm` on slow lines may change its leader once in each share, as it did before the rule.

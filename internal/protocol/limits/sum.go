@@ -148,6 +148,9 @@ func (t Timing) reserve(travel time.Duration) time.Duration {
 	return work + t.forSize() + changes*RoundTime + Dispatches*t.LongestSolve() + Margin
 }
 
+// HasLargeRegion reports whether some region is given time for its work or its reports, beyond the allowed delay.
+func (t Timing) HasLargeRegion() bool { return t.forSize() > 0 }
+
 // Fits reports whether the limits add up: an interval is then saved in spite of one hostile
 // party and one ordinary fault, with a slow region still in it.
 func (t Timing) Fits() bool {
