@@ -51,7 +51,30 @@ That is about 300 kB for a calm interval of two rounds, or 0.25 s of the line. I
 7. **Less is done before a report leaves.** The pledge on compensation took a factorisation at every opening, 30 ms, and is now checked when a line changes. A new topology's gains and the check of its sheet, 140 ms, follow the opening report.
    Aggregates and gains use all cores, and a report is hashed once less.
 
-TIMED
+## Timed
+
+The seed, 811211, was new, and the machine had 32 AMD EPYC cores and nothing else to do. "With" is `d9731bb1`, and "without" is that with the seven changes reverted. The two took turns, three times each, traced. No answer was judged.
+The host withheld up to 5% from the leader without, and up to 10% with, but for 25% in one calm interval. The changes were not timed one by one.
+
+| | cold | calm | calm | storm |
+| --- | --- | --- | --- | --- |
+| seconds without | 18.47, 16.47, 17.01 | 6.23, 6.44, 6.37 | 5.40, 5.61, 5.94 | 8.70, 9.22, 9.40 |
+| seconds with | 14.91, 14.91, 16.01 | 6.90, 6.08, 5.60 | 4.96, 5.27, 4.87 | 7.92, 8.82, 8.31 |
+| rounds, without and with | 7; 7 | 3; 3 | 3; 2 | 4; 4 |
+| the limit | 20 | 5 | 5 | 15 |
+
+| medians, without and with | cold | calm | storm |
+| --- | --- | --- | --- |
+| lines from agents, s | 2.60; 1.37 | 0.99; 0.41 | 0.77; 0.40 |
+| lines to agents, s | 2.77; 2.59 | 0.78; 0.45 | 0.87; 0.60 |
+| agents, s | 2.26; 1.81 | 0.85; 0.90 | 1.04; 1.12 |
+| leader's solves, s | 6.46; 6.24 | 1.82; 2.22 | 4.70; 4.31 |
+| out of the leader, MB | 60.5; 46.3 | 19.8; 11.8 | 22.7; 14.7 |
+
+The lines' share fell as counted. **The agents' did not fall in a warm interval,** and a calm interval gains less than its lines do. We did not find why the third interval has a round less.
+
+Coarse aggregates changed no count of rounds and no cost to the cent, in `solve` of fifteen intervals: the same dials at 25k, on seeds 811207 to 811209. `judge-large` passed the five of the first seed.
+With `giant=48` and seed 811210 the region has 38,012 buses, and `internal/lab/scale` saved four intervals with no central solve. That was not judged, and no drill of it was played.
 
 ## What a liar might try
 

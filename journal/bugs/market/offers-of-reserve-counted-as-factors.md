@@ -18,7 +18,7 @@ An offer of reserve injects nothing and has no shift factors, so a region with t
 | a mesh's work, entries and shares | The region asks the same `slight` before it sends one. |
 | bytes and memory once restored | The region keeps to three quarters of the frame, and leaves the rest to its result. |
 
-The first three were found by reading, and no run has shown them.
+The first three were found by reading, and no run has shown them. `solve` now saves all four intervals of that seed, and `judge-large` passes them.
 
 **Tests.** `TestAValidReportAtTheBoundsArrivesWholeAndAbridged` and `TestAnAggregateAndAnIntakeMayBeAsWideAsAValidReport` in `internal/power/model`.
 `TestAFrameHasRoomForTheResultOfAVeryLargeRegionWithOneTie` in `internal/protocol/limits`.
