@@ -103,10 +103,12 @@ type traitor struct {
 // treachery makes a harm of a plot, which sees all that a traitor sends or is sent.
 func treachery(name string, role pool.Role, devise func(traitor) plot) Harm {
 	return Harm{name, func(w *world, n *node) func() {
-		if role != 0 && n.party.Role != role || !w.affords(n) {
+		if role != 0 && n.party.Member().Role != role || !w.affords(n) {
 			return nil
 		}
-		w.corrupt(n.party)
+		for _, c := range n.copies() { // either has all the region's keys
+			w.corrupt(c.party)
+		}
 		w.result.Plots = append(w.result.Plots, name)
 		t := traitor{w, n}
 		p := devise(t)

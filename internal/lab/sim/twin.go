@@ -16,8 +16,8 @@ type twin struct {
 	roster    *pool.Roster
 	round     *signed.Round
 	digest    pool.Hash
-	shares    map[int]bls.Share // by index
-	seals     map[int]musig.Share
+	shares    map[int]bls.Share   // by key
+	seals     map[int]musig.Share // by index
 	witnesses map[int]signed.Countersignature
 }
 
@@ -34,7 +34,7 @@ func (t *twin) add(p packet) bool {
 		}
 		index, _ := t.roster.Index(p.From.ID)
 		if m.Signed {
-			t.shares[index] = m.Share
+			t.shares[t.roster.Voter(p.From, t.roster.Version).Key] = m.Share
 		}
 		if m.Sealed {
 			t.seals[index] = m.Seal

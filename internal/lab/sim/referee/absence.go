@@ -16,7 +16,8 @@ func (*absence) check(f *facts, observation any) error {
 	// A lying leader needs few witnesses to agree, so none that is correct may be misled.
 	if logged, ok := loggedHonestly(f, observation, machine.Absent); ok {
 		e := logged.Event
-		if f.honest(e.Party) && f.keptUp(e.Interval, e.Party, logged.Party) && f.canSave(f.hinderedSince(f.opened[e.Interval]-aftermath)) {
+		hindered := f.hinderedSince(f.opened[e.Interval] - aftermath)
+		if f.honest(e.Party) && !f.strikes(hindered, e.Party) && !hindered[logged.Party] && f.canSave(hindered) {
 			return fmt.Errorf("%s would leave %s out of interval %d, although both are sound: %s", logged.Party, e.Party, e.Interval, e.Detail)
 		}
 	}
@@ -42,5 +43,5 @@ func (*absence) check(f *facts, observation any) error {
 // the region had been gone before the opening. Nor is it an excuse to be a little slow, for however long.
 func mayBeAbsent(f *facts, agent pool.Party, interval uint64) bool {
 	unfit := func(p pool.Party) bool { return len(f.within(f.unfit[p], f.opened[interval]-aftermath)) > 0 }
-	return !f.honest(agent) || f.faulty(interval)[agent] && f.those(unfit)[agent]
+	return !f.honest(agent) || f.strikes(f.faulty(interval), agent) && f.strikes(f.those(unfit), agent)
 }

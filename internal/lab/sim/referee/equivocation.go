@@ -117,7 +117,7 @@ func (c *equivocation) checkVote(f *facts, v vote) error {
 	}
 	// An agent that has lost its disk counts as faulty for the rest of that interval.
 	forgetful := f.those(func(p pool.Party) bool { return f.forgotSince(p, f.opened[h.Interval]) })
-	if other, ok := c.certified[at]; ok && other != v.header && f.count(roster.Agents, forgetful) < 2*quorumOf(roster)-len(roster.Agents) {
+	if other, ok := c.certified[at]; ok && other != v.header && f.halvesIn(roster, forgetful) < 2*(halvesOf(roster)-len(roster.Agents)) {
 		return fmt.Errorf("two headers can be certified for %v", at)
 	}
 	c.certified[at] = v.header

@@ -77,12 +77,7 @@ func (c *progress) checkMissed(f *facts, tried *pool.Roster, interval uint64, fa
 	for _, m := range f.Pool().Current().Replicas {
 		faulty[m.Party] = faulty[m.Party] || f.forgotSince(m.Party, opened-aftermath)
 	}
-	var doubtful []int
-	for _, m := range f.Pool().Current().Agents {
-		if faulty[m.Party] || !f.honest(m.Party) {
-			doubtful = append(doubtful, m.Party.ID)
-		}
-	}
+	doubtful := f.regionsStruck(faulty)
 	// A wrong clock excuses nothing, unless it makes the faulty parties more than is assumed.
 	unable := f.those(func(p pool.Party) bool { return faulty[p] || f.outOfTime(p, interval) })
 	if !f.Owed && (!f.canSave(unable) || c.timeNeeded(f, interval, faulty, doubtful) > limits.TimingOf(f.Pool().Current()).GiveUp) {
@@ -155,5 +150,5 @@ func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]b
 		needed += length + timing.Silence + aftermath + solving + badTurns
 	}
 	// An agent may be late for twice the patience, and the rounds then start over without it.
-	return needed + time.Duration(f.count(roster.Agents, faulty))*(2*timing.Patience+solving)
+	return needed + time.Duration(f.count(roster.Agents, faulty)+f.count(roster.Standbys, faulty))*(2*timing.Patience+solving)
 }
