@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The two copies share the key for messages. A liar passes one's roll call to the other, and hands back the answer.
@@ -66,6 +69,73 @@ func TestSpeakersThatAreNoQuorumDoNotKeepTheReplicasFromGivingNotice(t *testing.
 	}
 }
 
+// The amendment that removes a standby reaches only its first copy, which is then cut off but for a lying leader.
+// The standby takes over, and confirms a change, before the other replicas hear of that amendment.
+func TestAStandbyThatIsBeingRemovedConfirmsNoInputThatTheSavedBidLacks(t *testing.T) {
+	t.Parallel()
+	p := startJudged(t, paired(1, 4))
+	first, leader := p.agents[0], p.leader()
+	p.corrupt(leader.party)
+	p.trouble(first, first.other)
+	p.idle(p.pool.Current().Settings.Opening(2).Sub(epoch.Add(p.now)) - 10*time.Second)
+	p.sever(func(pk packet) bool {
+		name := message.Name(pk.Message)
+		if pk.From != first.party && pk.To != first.party {
+			return false
+		}
+		return pk.From != leader.party && pk.To != leader.party || name == "Detour" || name == "Watch" || name == "Amendments" || ofVault(name)
+	})
+	m := *p.pool.Current().Member(first.party)
+	m.Standby = nil
+	removal := &pool.Amendment{Reason: "no standby", Enrol: []*pool.Member{pool.Enrol(poolName, m, first.keys[0])}}
+	p.consent(removal)
+	p.tell(first, leader.party, &message.Amendments{List: []*pool.Amendment{removal}})
+	first.desk.held = false // so that it has no change to wait for
+	if !p.within(4*time.Second, func() bool { return first.other.desk.confirmed > first.desk.made }) || first.agent.Status().Paired {
+		t.Fatal("the two copies do not both speak before the opening")
+	}
+	p.announce(p.pool)
+	p.reach(2, p.replicas...)
+	if p.checkBids(); p.result.Failure != nil {
+		t.Error(p.result.Failure)
+	}
+}
+
+// beforeTheSecond is ten seconds before a paired pool's second opening.
+var beforeTheSecond = Moment{Interval: 1, Message: "Decision", Delay: 50 * time.Second}
+
+// The speaker dies each time that it has signed a report, and is back before it is missed.
+func TestASpeakerThatKeepsCrashingLosesTheRole(t *testing.T) {
+	t.Parallel()
+	campaign(t, 2, func(seed uint64) Scenario {
+		keepsCrashing := Harm{"keeps crashing", func(w *world, n *node) func() {
+			undo, down := w.trouble(n), w.upTo(time.Second)
+			off := w.hatch(func(p packet) []packet {
+				if _, reports := p.Message.(*signed.Report); reports && p.From == n.party {
+					w.after(0, func() { w.stop(n, false) })
+					w.after(down, func() { w.start(n) })
+					return slices.Repeat([]packet{p}, int(seed/2%2))
+				}
+				return []packet{p}
+			})
+			return func() { off(); undo() }
+		}}
+		s := paired(seed, 3+int(seed%2))
+		s.Faults = []Fault{{At: beforeTheSecond, Whom: Speakers(0), What: keepsCrashing}}
+		return s
+	}, coversAllWithin(5*time.Second))
+}
+
+func TestASpeakerWhoseClockIsBehindLosesTheRole(t *testing.T) {
+	longtest.Medium(t)
+	if openbug.Expect(t, "interval 2 does not cover every region") {
+		return
+	}
+	s := paired(1, 4)
+	s.Faults = []Fault{{At: beforeTheSecond, Whom: Speakers(0), What: ClockJump(-30 * time.Second)}}
+	play(t, s, coversAllWithin(10*time.Second))
+}
+
 // withStandbys gives a drawn pool some, and aims about half of the faults of each agent at its standby.
 func withStandbys(s Scenario) Scenario {
 	random := rand.New(rand.NewPCG(s.Seed, 12))
@@ -99,6 +169,18 @@ func TestEveryKindOfDrawnPoolWithStandbys(t *testing.T) {
 	campaign(t, longtest.Choose[uint64](1, 18), func(seed uint64) Scenario { return withStandbys(kinds[seed%uint64(len(kinds))](seed)) }, nil)
 }
 
+func TestStandbysComeAndGoAmidMixedFaults(t *testing.T) {
+	longtest.Medium(t)
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](1, 6), func(seed uint64) Scenario {
+		d := drawer{rand.New(rand.NewPCG(seed, 13)), withStandbys(Mixed(seed))}
+		for range 1 + d.IntN(5) {
+			d.Faults = append(d.Faults, Fault{At: d.moment(), Whom: Agents(d.IntN(4)), What: Reseat})
+		}
+		return d.Scenario
+	}, nil)
+}
+
 // movesOnlyLiars has the scenario note the claims, and demands that each honest region makes only its first.
 func movesOnlyLiars(s *Scenario) func(Scenario, *Result) error {
 	claims := map[pool.Party]int{}
@@ -127,7 +209,7 @@ func TestNoLiarAmongCopiesStopsThePoolOrMovesAnotherRegion(t *testing.T) {
 			{Whom: Leader, What: TwoOutlines}, {Whom: Replicas(2), What: Padder(1)},
 		} {
 			s := paired(seed, 4+int(seed%4))
-			f.At = Moment{Interval: 1, Message: "Decision", Delay: 50 * time.Second}
+			f.At = beforeTheSecond
 			s.Faults, s.Replicas = []Fault{f}, 3+2*int(seed/4%2)
 			demand := movesOnlyLiars(&s)
 			r := play(t, s, demand)

@@ -56,7 +56,7 @@ func keysOf(r *pool.Roster, region pool.Party) []pool.Voter {
 }
 
 // Meddler is a replica that sends each copy what was meant for the other too, and repeats to either at any time
-// what it has told or heard from one. It says of every claim that its run is silent.
+// what it has told or heard from one. It says of every claim, and of forged ones, that its run is silent.
 var Meddler = treachery("crosses the copies", pool.ReplicaRole, func(t traitor) plot {
 	hoard := map[int][]message.Message{}
 	return func(p packet) []packet {
@@ -71,7 +71,9 @@ var Meddler = treachery("crosses the copies", pool.ReplicaRole, func(t traitor) 
 		switch m := p.Message.(type) {
 		case *vault.Offer:
 			for _, note := range m.Notes {
-				kept = append(kept, &message.Watch{Claim: note, Silent: true})
+				forged := note
+				forged.Run, forged.Term = note.Run+1, 1-note.Term
+				kept = append(kept, &message.Watch{Claim: note, Silent: true}, &message.Watch{Claim: forged, Silent: true})
 			}
 		case *message.Outline, *message.Watch, *vault.Receipt, *message.Final, *signed.Update:
 			kept = append(kept, m)

@@ -39,6 +39,33 @@ func (w *world) enrolStandbys(firsts ...*node) {
 	}
 }
 
+// Reseat amends the pool to give a region a standby, or to take away the one that it has, which runs on.
+// If the agents cannot consent to that yet, nothing happens.
+var Reseat = Harm{"gets or loses a standby", func(w *world, n *node) func() {
+	first := w.byParty[n.party.Member()]
+	m := *w.pool.Current().Member(first.party)
+	if m.Standby == nil {
+		m.Standby = new(pool.StandbyKeys)
+	} else {
+		m.Standby = nil
+	}
+	a := &pool.Amendment{Reason: "a standby", Enrol: []*pool.Member{pool.Enrol(poolName, m, first.keys[len(first.keys)-1])}}
+	if _, err := w.review(a); err != nil {
+		w.tracef("the operators do not consent: %v", err)
+		return func() {}
+	}
+	w.amend(a)
+	if first.other == nil {
+		w.addStandby(first)
+		w.result.Dishonest[first.other.party] = w.result.Dishonest[first.party]
+	}
+	if m.Standby != nil {
+		w.reinstall(first.other)
+	}
+	w.after(time.Duration(w.Replicas)*time.Second, w.trouble(first.copies()...)) // until every replica has the amendment
+	return func() {}
+}}
+
 // copies lists the nodes of the same region, or just a replica.
 func (n *node) copies() []*node {
 	if n.other == nil {
@@ -128,10 +155,17 @@ func (w *world) checkBids() {
 	}
 }
 
+// hadStandby reports whether a region had one under the roster of an outcome, or of the one before.
+func (w *world) hadStandby(region int, o *signed.Outcome) bool {
+	return slices.ContainsFunc([]*signed.Outcome{o, w.referee.Outcome(o.Last() - 1)}, func(o *signed.Outcome) bool {
+		return o != nil && must(o.Roster(w.pool)).HasStandby(region)
+	})
+}
+
 func (w *world) checkBidsOf(o *signed.Outcome) {
 	for _, part := range o.Parts {
 		first := w.byParty[pool.Agent(part.Region)]
-		if first.other == nil || part.Covered != o.Last() || w.result.Dishonest[first.party] || first.desk == nil {
+		if !w.hadStandby(part.Region, o) || part.Covered != o.Last() || w.result.Dishonest[first.party] || first.desk == nil {
 			continue
 		}
 		bid := binary.BigEndian.Uint64(part.Commitment[:])

@@ -26,6 +26,16 @@ type record struct {
 // intentKey is in the vault's map, beside the Book's keys.
 const intentKey = "agent/intent"
 
+// mayBeSucceeded reports whether a standby could claim in the open interval. One that an amendment has removed
+// still can, at replicas that have not heard of that. Most have, once an outcome has been made without it.
+func (a *Agent) mayBeSucceeded() bool {
+	if a.pool.Current().IsAdvisory() {
+		return false // an outlook keeps no inputs
+	}
+	before, err := a.pool.Version(max(a.latest().Version(a.pool), 1))
+	return a.isPaired() || err == nil && before.HasStandby(a.self.ID)
+}
+
 // readIntent takes the intent out of the map that a new run has read.
 func (a *Agent) readIntent(all map[string][]byte) {
 	found, _ := binary.Uvarint(all[intentKey])
@@ -40,7 +50,7 @@ func (a *Agent) readIntent(all map[string][]byte) {
 // writeIntent does so a little before the opening, or at once if the interval is open.
 func (a *Agent) writeIntent() {
 	v, number, settings := &a.vault, a.inbox.number, a.pool.Current().Settings
-	if !v.writing || !a.isPaired() || v.intent >= number {
+	if !v.writing || !a.mayBeSucceeded() || v.intent >= number {
 		return
 	}
 	near := !settings.OnDemand() && !a.clock.Wall.Before(settings.Opening(number).Add(-limits.IntentLead))
@@ -53,7 +63,7 @@ func (a *Agent) writeIntent() {
 // recordBid follows the first writeBook of an interval.
 func (a *Agent) recordBid() {
 	v := &a.vault
-	if v.writing && a.isPaired() && !a.isRecorded() {
+	if v.writing && a.mayBeSucceeded() && !a.isRecorded() {
 		v.record = record{a.interval, v.intent, v.writer.OwnTip(a.clock.Wall)}
 	}
 }
@@ -67,7 +77,7 @@ func (a *Agent) isRecorded() bool {
 // awaitsRecord reports whether the seal of the open interval must wait for the vault.
 func (a *Agent) awaitsRecord() bool {
 	v := &a.vault
-	if a.interval == nil || !a.isPaired() {
+	if a.interval == nil || !a.mayBeSucceeded() {
 		return false
 	}
 	return !a.isRecorded() || !v.writer.Confirmed().Includes(v.record.write.Stamp)

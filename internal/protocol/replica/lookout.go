@@ -29,6 +29,10 @@ type vigil struct {
 	heardAt time.Duration
 	waits   bool // it has said so since it was last told anything
 
+	speaker      pool.Party
+	began, ended bool   // its copy has named the run in a status, and has since named none
+	retriesIn    uint64 // the interval, if one was open, in which the run took the place of an ended one of the same copy
+
 	plea                  *message.Plea // which only the follower checks
 	pleadsSince, pleadsAt time.Duration
 }
@@ -49,7 +53,11 @@ func (v *vigil) standingPlea(now time.Duration, it *interval) *message.Plea {
 func (o *lookout) vigil(region int) (*vigil, vault.Note) {
 	claim := o.keeper.Claim(region)
 	if v := o.byRegion[region]; v == nil || v.run != claim.Run {
-		o.byRegion[region] = &vigil{run: claim.Run, heardAt: o.clock.Running}
+		next := &vigil{run: claim.Run, heardAt: o.clock.Running, speaker: claim.Copy()}
+		if v != nil && v.ended && v.speaker == next.speaker && o.it.opening.open {
+			next.retriesIn = o.it.number
+		}
+		o.byRegion[region] = next
 	}
 	return o.byRegion[region], claim
 }
@@ -62,6 +70,10 @@ func (o *lookout) heard(from pool.Party, m message.Message) {
 	o.it.copyHeardAt[from] = o.clock.Running
 	v, _ := o.vigil(from.ID)
 	now, run := o.clock.Running, o.linkTo(from).agentStatus.Run
+	if from == v.speaker {
+		v.began = v.began || run != 0 && run == v.run
+		v.ended = v.began && run == 0
+	}
 	if busy, is := m.(*message.Busy); is && busy.Run == v.run {
 		run, v.waits = busy.Run, true
 	}
@@ -114,8 +126,13 @@ func (o *lookout) tell(to pool.Party, watch message.Watch, v *vigil) {
 		return
 	}
 	// A copy that has restarted need not wait to learn that its own run is over. With no claim at all, the first copy begins.
+	// But one that restarts again in an open interval may do so for ever, so the other copy then comes first.
 	isOwn := watch.Claim.Copy().Role == to.Role
-	watch.Silent = watch.Silent || isOwn && run == 0
+	if v.retriesIn == o.it.number && o.linkTo(o.it.swap(pool.Standby(to.ID))).connected {
+		watch.Silent = watch.Silent || !isOwn && v.ended
+	} else {
+		watch.Silent = watch.Silent || isOwn && run == 0
+	}
 	news := watch.Silent || watch.Plea != nil || run != 0
 	if news && l.watch.Due(o.clock.Running, limits.Retry) {
 		o.out.Post(o.it.swap(to), &watch)
