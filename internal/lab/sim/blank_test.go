@@ -16,6 +16,8 @@ func TestAgentsWithNoStateLetNobodyGoOnFromAShorterHistory(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]lostDisks{
 		"empty disks":                    {},
+		"standbys":                       {standbys: true},
+		"standbys and an old replica":    {standbys: true, oldReplica: true},
 		"empty disks and an old replica": {oldReplica: true},
 	} {
 		t.Run(name, c.play)
@@ -31,14 +33,23 @@ func TestAnEmptyDiskBesideOldOnesLetsNobodyGoOnFromAShorterHistory(t *testing.T)
 }
 
 // lostDisks says which of the parties that come back have something other than an empty disk.
-type lostDisks struct{ oldReplica, oldAgent bool }
+// With standbys, that of region 1 misses the dispatches too, and those of regions 2 and 4 come back empty.
+type lostDisks struct{ standbys, oldReplica, oldAgent bool }
 
 func (c lostDisks) play(t *testing.T) {
 	p := newHandPool(t, 4)
+	if c.standbys {
+		p = newStandbyPool(t, 3, true)
+	}
 	p.reach(1, p.nodes...)
+	behind, emptied := p.agents[3:], p.agents[:2]
+	if c.standbys {
+		behind, emptied = slices.Concat(behind, p.standbys[:1]), slices.Concat(emptied, p.standbys[1:2], p.standbys[3:])
+	}
 	oldDisk, oldAgentDisk := p.replicas[1].disk.Clone(), p.agents[1].disk.Clone()
-	p.stop(p.replicas[0], false)
-	p.stop(p.agents[3], false)
+	for _, n := range slices.Concat(p.replicas[:1], behind) {
+		p.stop(n, false)
+	}
 	p.reach(3, slices.Concat(p.replicas[1:], p.agents[:3])...)
 	saved := p.outcomeAt(p.replicas[2], 3)
 	for _, n := range p.nodes {
@@ -48,14 +59,14 @@ func (c lostDisks) play(t *testing.T) {
 	if c.oldReplica {
 		p.replicas[1].disk = oldDisk
 	}
-	for _, n := range p.agents[:2] {
+	for _, n := range emptied {
 		p.swapDisk(n, EmptyDisk)
 	}
 	if c.oldAgent {
 		p.agents[1].disk = oldAgentDisk
 	}
 	for range 2 { // a second start finds disks that are not quite empty
-		for _, n := range slices.Concat(p.replicas[:2], p.agents[:2], p.agents[3:]) {
+		for _, n := range slices.Concat(p.replicas[:2], emptied, behind) {
 			p.stop(n, false)
 			p.start(n)
 		}

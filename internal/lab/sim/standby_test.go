@@ -13,7 +13,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// A world runs one process for each party. So the other copy of an agent is a folder that is put aside.
+// The speaker loses its power just as an interval opens. As many replicas as may be faulty help with nothing.
 func TestAStandbyTakesOverWithinThePatienceWhateverTheLiarsWithhold(t *testing.T) {
 	longtest.Medium(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {

@@ -5,6 +5,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
@@ -39,5 +40,16 @@ func TestAnAgentWithAStandbyPromisesNoAnswerToADispatchThatItLacks(t *testing.T)
 	b.send(1, b.final(func(rd *signed.Round) { rd.Draft.Head.Rounds[0]++ }))
 	if share := sent[message.Share](b); share == nil || share.Auditing {
 		t.Errorf("its share is %+v", share)
+	}
+}
+
+func TestAnAgentRecordsItsBidsUntilAnOutcomeIsMadeWithoutItsStandby(t *testing.T) {
+	b := closedWithStandby(t)
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.SetStandbys(false, 1)}})
+	if b.isPaired() || !b.awaitsRecord() {
+		t.Error("it would seal at once, though replicas that lack the amendment may let the standby claim")
+	}
+	if b.commit(b.p.Save()); b.mayBeSucceeded() {
+		t.Error("it goes on writing intents")
 	}
 }

@@ -40,3 +40,18 @@ func TestFilesThatStopAtBothCopiesMoveTheRoleThereAndBackOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestEitherCopyGivesItsRegionsAdvice(t *testing.T) {
+	longtest.Medium(t)
+	fakeclock.Test(t, func(t *testing.T) {
+		p := outlookPool(t, outlookIntervals)
+		p.await(1)
+		second := p.addStandby()
+		p.await(3)
+		p.completes(1, 3)
+		p.stop(agent4)
+		p.agents[4] = second
+		p.await(4)
+		p.completes(1, 4)
+	})
+}
