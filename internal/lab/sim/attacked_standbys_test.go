@@ -136,6 +136,19 @@ func TestASpeakerWhoseClockIsBehindLosesTheRole(t *testing.T) {
 	play(t, s, coversAllWithin(10*time.Second))
 }
 
+func TestStandbysCostNoIntervalWhileTheReplicasSyncsTakeSeconds(t *testing.T) {
+	longtest.Medium(t)
+	needsBids(t)
+	if openbug.Expect(t, "is refused: no dispatch was attested in time") {
+		return
+	}
+	for seed := range uint64(12) {
+		s := pairedAndSlow(AllReplicas, 3500*time.Millisecond, 4)
+		s.Seed = seed + 1
+		play(t, s, allSaved)
+	}
+}
+
 // withStandbys gives a drawn pool some, and aims about half of the faults of each agent at its standby.
 func withStandbys(s Scenario) Scenario {
 	random := rand.New(rand.NewPCG(s.Seed, 12))
