@@ -74,6 +74,7 @@ The host withheld up to 5% from the leader without, and up to 10% with, but for 
 The lines' share fell as counted. **The agents' did not fall in a warm interval,** and a calm interval gains less than its lines do. We did not find why the third interval has a round less.
 
 Coarse aggregates changed no count of rounds and no cost to the cent, in `solve` of fifteen intervals: the same dials at 25k, on seeds 811207 to 811209. `judge-large` passed the five of the first seed.
+Their processor time was 4 to 11% higher in two pairs of runs on a busy machine, and 10% lower in two others. So that tells nothing of the longer calm solves above.
 With `giant=48` and seed 811210 the region has 38,012 buses, and `internal/lab/scale` saved four intervals with no central solve. That was not judged, and no drill of it was played.
 
 ## What a liar might try
