@@ -138,18 +138,35 @@ func (c *Client) Outlook(ctx context.Context) ([]*Advice, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Any one replica may lie about what has passed, in either direction. But an outlook shows its own base to be saved.
-	passed := max(c.seen(), slices.MinFunc(lists, func(a, b adviceList) int { return cmp.Compare(a.Committed, b.Committed) }).Committed)
-	found, err := c.fetchListed(ctx, lists, func(k tables.AdviceKey) bool { return k.Interval > passed })
+	passed := c.passed(ctx, lists)
+	found, err := c.fetchListed(ctx, lists, func(k tables.AdviceKey) bool { return k.After <= passed && passed < k.Interval })
 	if err != nil {
 		return nil, err
 	}
-	for _, a := range found {
-		passed = max(passed, a.After)
-	}
-	found = slices.DeleteFunc(found, func(a *Advice) bool { return a.Interval <= passed })
 	c.outlook.Store(new(slices.Clone(found)))
 	return found, nil
+}
+
+// passed is the newest interval that is committed, of those that the lists speak of. One replica may lag, or lie in
+// either direction. So any claim but the lowest counts only with that interval's outcome.
+func (c *Client) passed(ctx context.Context, lists []adviceList) uint64 {
+	var claims []uint64
+	for _, list := range lists {
+		for _, k := range list.Advisory {
+			list.Committed = max(list.Committed, k.After) // an outlook's base is saved
+		}
+		claims = append(claims, list.Committed)
+	}
+	slices.Sort(claims)
+	passed := max(c.seen(), claims[0])
+	for _, claim := range slices.Backward(claims) {
+		if claim > passed {
+			if _, err := c.Committed(ctx, claim); err == nil {
+				passed = claim
+			}
+		}
+	}
+	return passed
 }
 
 // OutlookAfter returns the outlook that followed one interval, as far as it was solved. That may be no way at all.
@@ -206,7 +223,9 @@ func (c *Client) fetchListed(ctx context.Context, lists []adviceList, wanted fun
 	for _, list := range lists {
 		keys = append(keys, list.Advisory...)
 	}
-	keys = slices.DeleteFunc(keys, func(k tables.AdviceKey) bool { return !wanted(k) || k.After == 0 || k.Interval <= k.After })
+	keys = slices.DeleteFunc(keys, func(k tables.AdviceKey) bool {
+		return !wanted(k) || k.After == 0 || k.Interval <= k.After || k.Interval-k.After > pool.MaxOutlook
+	})
 	for len(keys) > 0 {
 		const atOnce = 4
 		newest := tables.Newest(keys, 0)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/fakeclock"
@@ -119,6 +120,43 @@ func TestAPoolWithNoOutlookSaysSo(t *testing.T) {
 		c := newCluster(t, pooltest.NewSaved())
 		if _, err := c.client().Outlook(c.ctx); !errors.Is(err, ErrNoOutlook) {
 			t.Error(err)
+		}
+	})
+}
+
+func TestNoReplicaCanPassOffOldAdviceAsComing(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		p, c := advised(t)
+		for _, want := range []string{"{1 4}", ""} { // no outlook follows these dispatches
+			p.Save()
+			for _, r := range c.replicas {
+				r.Show(p)
+			}
+			c.faults[0].Store(new(listing(`{"committed":2,"advisory":[{"after":2,"interval":3},{"after":1,"interval":4}]}`)))
+			if list, err := c.client().Outlook(c.ctx); err != nil || keysOf(list) != want {
+				t.Errorf("after interval %d the outlook has %s: %v", p.Latest().Last(), keysOf(list), err)
+			}
+		}
+	})
+}
+
+// Each question that a replica leaves unanswered costs the client a wait.
+func TestAClientAsksForNoAdviceThatCannotExist(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		_, c := advised(t)
+		var keys []string
+		for after := range 6 {
+			keys = append(keys, fmt.Sprintf(`{"after":%d,"interval":14},{"after":2,"interval":%d}`, 3+after, 15+after))
+		}
+		var asked atomic.Int32
+		c.faults[0].Store(new(misbehaviour(func(w http.ResponseWriter, req *http.Request, honest http.Handler) {
+			if strings.HasPrefix(req.URL.Path, "/v1/outlook/") {
+				asked.Add(1)
+			}
+			listing(`{"committed":2,"advisory":[`+strings.Join(keys, ",")+`]}`)(w, req, honest)
+		})))
+		if list, err := c.client().Outlook(c.ctx); err != nil || keysOf(list) != "{2 3}{1 4}" || asked.Load() > 2 {
+			t.Errorf("after %d questions the outlook has %s: %v", asked.Load(), keysOf(list), err)
 		}
 	})
 }
