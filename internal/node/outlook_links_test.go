@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/fakeclock"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -69,4 +70,18 @@ func TestAnOutlookThatCannotFinishEndsBeforeTheOpeningOrAtAnAmendment(t *testing
 			t.Errorf("under a new roster it has ended with %v", why)
 		}
 	})
+}
+
+func TestLinesAreNotStudiedOnceTheirOutlookHasEnded(t *testing.T) {
+	founded, ls := pooltest.New(2, 3), &links{inbox: newInbox()}
+	ls.pool.Store(founded.Pool)
+	lines := founded.Open().Topologies[0].Lines
+	ctx, end := context.WithCancel(t.Context())
+	for _, running := range []bool{true, false} {
+		ls.study(ctx, ls.inbox.sender(pool.Agent(1), 1), arrival{message: lines}, lines)
+		if studied := ls.inbox.serve(func(arrival) {}); studied != running {
+			t.Errorf("the outlook runs: %t; the lines were studied: %t", running, studied)
+		}
+		end()
+	}
 }
