@@ -92,7 +92,7 @@ func (h *host) yieldOutlook(p *pool.Pool, committed uint64, busy bool) {
 func (o *outlook) emit(out *machine.Output, committed uint64, begun time.Time) {
 	for _, e := range out.Events {
 		level := slog.LevelDebug
-		if e.Kind == machine.Proved {
+		if e.Kind == machine.Proved || e.Kind == machine.Refused { // the log is all that shows either
 			level = slog.LevelWarn
 		}
 		o.outer.log.Log(o.ctx, level, "in the outlook", "what", string(e.Kind), "for", e.Interval, "step", e.Round, "who", e.Party.String(), "detail", e.Detail)

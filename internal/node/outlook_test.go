@@ -22,8 +22,11 @@ import (
 const outlookIntervals, outlookPlayed = 3, 4
 
 // outlookPool has ramps, N-1 security and a switching, and has been given the inputs of all its intervals.
-func outlookPool(t *testing.T, intervals int) *testPool {
+func outlookPool(t *testing.T, intervals int, changes ...func(*grid.Market)) *testPool {
 	w := must(synth.Generate(synth.Options{Buses: 80, Regions: testRegions, Intervals: 8, Seed: 1, Market: true, Switchings: 1}))
+	for _, change := range changes {
+		change(&w.Market)
+	}
 	settings := pool.Settings{
 		StartMs: time.Now().Add(3 * time.Second).UnixMilli(), PeriodMs: 12_000, DeadlineMs: 12_000, Market: w.Market, Outlook: intervals,
 	}

@@ -63,6 +63,6 @@ Only the first of each pair was built. So no part's gain was measured by itself.
 
 ## What is left
 
-- A region that keeps adding offers for ten steps would end an outlook, and not be left out. In a binding interval it forces a central solve. No replica can tell it from an honest region whose price keeps moving. This was not played.
+- A region that keeps adding offers for ten steps would end an outlook, and not be left out. In a binding interval it forces a central solve. No replica can tell it from an honest region whose price keeps moving. It is [R37](../reviews/attack-outlook.md).
 - A region that is late by just under its allowance slows every advisory interval. Only the end of the period bounds that.
 - A correction can be another such fork, from an older dispatch and under another label. It will need that dispatch's stand-ins, which replicas no longer keep, and a mark on the disk, since its result binds.
