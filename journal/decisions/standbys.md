@@ -177,13 +177,15 @@ To end it at no cost, the entries would have to travel ahead of the seal, and a 
 | in the simulator | seeds | result |
 | --- | --- | --- |
 | Either copy is killed, frozen or cut off at some message | 81000 to 82999 | Each interval is saved within 10 s, with nobody absent or named. The fault's moment came in 1,789. |
+| Pools of 3, 4 and 7 lose a third of their speakers and a replica at once | 84000 to 85999 | Each interval is saved within 10 s, with nobody absent or named. |
+| Mixed faults and liars, judged by the referee | 84000 to 84099 | no promise broken |
 | 40 regions lose a replica and 14 speakers at once, under steady feeds | 84000 to 84005 | saved in 2.3 to 3.2 s, with nobody absent, and every confirmed input in its bid |
 | 1,000 handovers under steady feeds | one run | no interval missed, no input lost, nobody named |
 | All first copies are split from all standbys; a leader keeps the old speaker; one liar cries silence; a link flaps; every standby is enrolled in a partition | 84000 to 84099, each | pass |
 
 In 7 of those 100 seeds the old speaker had a change on its way when the test cut it off, and rightly did not seal. The test demands its seal, so it now stops that feed a second sooner.
 
-The first row was run before the second reading's fixes, and the others after the first of them. A seed takes 2 s of a core, and only that row had 2,000.
+The first row was run before the second reading's fixes, and the others after the first of them. A seed takes 1 to 2 s of a core, and only the first two rows had 2,000.
 A pool with no standby had the same frames at the same times in 12 seeds of mixed faults, with half votes and without. That was not repeated after `Busy`, which only a speaker with a standby sends.
 
 | on real processes | result |
