@@ -77,6 +77,7 @@ func TestLinesAreNotStudiedOnceTheirOutlookHasEnded(t *testing.T) {
 	ls.pool.Store(founded.Pool)
 	lines := founded.Open().Topologies[0].Lines
 	ctx, end := context.WithCancel(t.Context())
+	defer end()
 	for _, running := range []bool{true, false} {
 		ls.study(ctx, ls.inbox.sender(pool.Agent(1), 1), arrival{message: lines}, lines)
 		if studied := ls.inbox.serve(func(arrival) {}); studied != running {
