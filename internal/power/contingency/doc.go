@@ -33,7 +33,7 @@
 //   - Other single outages: reach.go, brief.go, audit.go, audit_check.go and audit_shown.go.
 //   - A named contingency: part.go, fault.go, graph.go, trip.go and event.go. If it loses units, also pickup.go,
 //     fleet.go and levers.go. If it opens a breaker, also tame_trip.go, lift.go and wide_trip.go.
-//   - The check of those: docket.go, docket_open.go, docket_check.go, exposure.go, search.go and shortlist.go.
+//   - The check of those: docket.go, docket_open.go, docket_census.go, docket_check.go, exposure.go, search.go and shortlist.go.
 //
 // # The replicas' search
 //

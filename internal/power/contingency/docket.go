@@ -16,6 +16,7 @@ import (
 //
 // A contingency is local if one region has all its members, and otherwise shared. Replicas that lie could give each region
 // another account of a shared one. So the dispatch also commits to those by number, which leaves room for only one account.
+// A census keeps invented parts out of that: see docket_census.go.
 //
 // This file has the message. The replicas make it in screen_docket.go, and a region checks it in docket_open.go and docket_check.go.
 
@@ -43,9 +44,10 @@ const unbounded Grade = math.MaxUint8
 type Docket struct {
 	// The dispatch commits to these, but for the angles that the fleets show.
 	Busy       []Bitmap // by region: see holding
-	Fleet      *Fleet   // nil unless the pool may lose a unit
-	Remnants   []Fleet  // ascending
-	Tops       []Grade  // the first grade of each list
+	Census     Census
+	Fleet      *Fleet  // nil unless the pool may lose a unit
+	Remnants   []Fleet // ascending
+	Tops       []Grade // the first grade of each list
 	Root       merkle.Hash
 	SharedRoot merkle.Hash
 
@@ -175,12 +177,13 @@ func tailsOfNamed(list []*filed) []Tail {
 
 // isLocal reports whether a part has every member of its contingency, so that no other region can have any.
 func (part *Part) isLocal(named grid.NamedContingency) bool {
-	return len(part.Members) == len(named.Branches)+len(named.Gens)
+	return len(part.Members) == membersNamed(&named)
 }
 
 // CodeCommitted codes what the dispatch commits to.
 func (d *Docket) CodeCommitted(c *wire.Coder) {
 	wire.List(c, &d.Busy, maxRegions)
+	d.Census.Code(c)
 	hasFleet := d.Fleet != nil
 	if c.BoolAndMore(&hasFleet, len(d.Remnants) > 0) {
 		codeRemnants(c, &d.Remnants)

@@ -59,6 +59,9 @@ func (n *namedAudit) takeOwn(run []numberedPart) error {
 		if s != nil && c.digests[s.placeOf(n.regionIndex)] != s.Own {
 			return fmt.Errorf("the region's part of named contingency %d is misstated", a.number)
 		}
+		if err := n.docket.Census.checkAccount(a.number, &n.under.Named[a.number-1], a.parts); err != nil {
+			return err
+		}
 		c.countIn(&n.counted, n.regionIndex)
 		if c.fate == guarded {
 			n.ownLists[c.kind] = append(n.ownLists[c.kind], c)

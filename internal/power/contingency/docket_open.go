@@ -61,6 +61,9 @@ func (n *namedAudit) openOwn() error {
 	if !bytes.Equal(n.docket.Busy[n.regionIndex], n.own.busy) {
 		return errors.New("the region's idle buses are misstated")
 	}
+	if err := n.docket.Census.check(n.under.Named, len(n.skeleton.regions), n.regionIndex, &n.own); err != nil {
+		return err
+	}
 	n.fleet = n.skeleton.fleetOf(n.docket.Fleet)
 	if n.fleet == nil {
 		return nil
@@ -114,7 +117,8 @@ func (n *namedAudit) openStarts() error {
 			}
 			known[e.Number], tail = mark, tail.before(e.Number, e.Grade, mark.Hash)
 		}
-		if s.List <= last || !merkle.Verify(d.Root, tail.leaf(), s.List, len(d.Tops), s.Path) || tail.Grade != d.Tops[s.List] {
+		// A list whose top is 0 is empty, which is all that its owner checks of it.
+		if s.List <= last || tail.Grade == 0 || !merkle.Verify(d.Root, tail.leaf(), s.List, len(d.Tops), s.Path) || tail.Grade != d.Tops[s.List] {
 			return errors.New("a list of named contingencies is not shown as the dispatch has it")
 		}
 		if s.List%regions == n.regionIndex {

@@ -52,9 +52,24 @@ func (f *Flow) filing() *filing {
 		}
 	}
 	w.sharedTree = merkle.New(sharedLeaves)
-	w.committed = Docket{Busy: n.busy, Fleet: n.fleet, Remnants: n.remnants, SharedRoot: w.sharedTree.Root()}
+	w.committed = Docket{Busy: n.busy, Census: n.census(f.c.contingencies.Named), Fleet: n.fleet, Remnants: n.remnants, SharedRoot: w.sharedTree.Root()}
 	w.commitLists()
 	return w
+}
+
+func (n *faults) census(named []grid.NamedContingency) Census {
+	c := Census{Held: make([]int, len(n.holdings))}
+	for i, f := range n.all {
+		gap := Gap{i + 1, membersNamed(&named[i])}
+		for k := 0; f != nil && k < len(f.parts); k++ {
+			c.Held[f.parts[k].Index] += len(f.parts[k].Members)
+			gap.Members -= len(f.parts[k].Members)
+		}
+		if gap.Members > 0 {
+			c.Gaps = append(c.Gaps, gap)
+		}
+	}
+	return c
 }
 
 // commitLists puts them in order.

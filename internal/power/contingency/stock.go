@@ -51,7 +51,7 @@ func (b Brief) Beyond(known []Known, stocked []Length) (short *Brief, leftOut []
 	short.Tops, short.Excerpts = nil, slices.Clone(short.Excerpts)
 	if short.Docket != nil {
 		short.Docket = new(*short.Docket)
-		short.Docket.Busy, short.Docket.Tops = nil, nil
+		short.Docket.Busy, short.Docket.Census, short.Docket.Tops = nil, Census{}, nil
 	}
 	leftOut = make([]int, len(short.Excerpts))
 	before := -1
@@ -84,7 +84,7 @@ func (s *Stock) Complete(short *Brief, leftOut []int) (*Brief, error) {
 	b.Tops, b.Excerpts = s.own.Tops, slices.Clone(b.Excerpts)
 	if b.Docket != nil && s.own.Docket != nil {
 		b.Docket = new(*b.Docket)
-		b.Docket.Busy, b.Docket.Tops = s.own.Docket.Busy, s.own.Docket.Tops
+		b.Docket.Busy, b.Docket.Census, b.Docket.Tops = s.own.Docket.Busy, s.own.Docket.Census, s.own.Docket.Tops
 	}
 	for i := range b.Excerpts {
 		e, entries := &b.Excerpts[i], 0

@@ -42,6 +42,8 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.StoreSetting]():       {"Gen": {anID}},
 	reflect.TypeFor[model.OwnPrice]():          {"Gen": {anID}},
 	reflect.TypeFor[contingency.Docket]():      {"Shared Remnants": {named}, "Busy": {agents, busBits}, "Tops Starts": {namedLists}},
+	reflect.TypeFor[contingency.Census]():      {"Held": {agents, atMost(grid.MaxNamed * grid.MaxMembers)}, "Gaps": {named}},
+	reflect.TypeFor[contingency.Gap]():         {"Number": {named}, "Members": {lostTogether}},
 	reflect.TypeFor[contingency.Fleet]():       {"Without": {named}, "IslandsMW": {islands}, "Shown": {agents}},
 	reflect.TypeFor[contingency.FleetAngles](): {"Index": {agents}, "Coarse Fine": {buses}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Start]():       {"List": {namedLists}, "Entries": {named}, "Path": {atMost(limits.MaxPathLength)}},

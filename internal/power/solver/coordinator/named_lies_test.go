@@ -68,9 +68,17 @@ func docketLies() []docketLie {
 	type B = *model.Boundary
 	foreign := func(d D) *contingency.Part { return &entryOf(d, 2).Parts[0] }
 	renumbered := func(number int) func(D, B) { return func(d D, _ B) { entryOf(d, 2).Number = number } }
+	gaps := func(list ...contingency.Gap) func(D, B) { // of three members in all
+		return func(d D, _ B) { d.Census.Held[1], d.Census.Gaps = d.Census.Held[1]-3, list }
+	}
 	return []docketLie{
 		{"not those of the pool", func(d D, _ B) { d.Tops = d.Tops[:15] }},
 		{"not those of the pool", func(d D, _ B) { d.Busy = append(d.Busy, nil) }},
+		{"do not add up", func(d D, _ B) { d.Census.Held = append(d.Census.Held, 0) }},
+		{"do not add up", func(d D, _ B) { d.Census.Held[2], d.Census.Held[3] = math.MaxInt, math.MaxInt }},
+		{"do not add up", func(d D, _ B) { d.Census.Gaps = []contingency.Gap{{Number: 7}} }},
+		{"do not add up", gaps(contingency.Gap{Number: 6, Members: 3})},
+		{"do not add up", gaps(contingency.Gap{Number: 6, Members: 2}, contingency.Gap{Number: 6, Members: 1})},
 		{"idle buses are misstated", func(d D, _ B) { d.Busy[0] = nil }},
 
 		{"other parts of named contingency 3 are not shown", func(d D, _ B) { d.Shared = nil }},
