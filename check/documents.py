@@ -13,6 +13,7 @@ raw = bytes.fromhex
 Json = dict[str, Any]
 TURNS_PER_KEYS = 15_000_000
 NONE = "00" * 32
+COPIES = "first", "second"
 PRICES = {"shortage": "shortage_price", "surplus": "surplus_price", "overload": "line_price_cap"}
 COUNTS = "checked_contingencies", "skipped_contingencies", "singular_contingencies"
 
@@ -158,18 +159,23 @@ def encode_member(m):
     def tie(t):
         return uint(t["branch"], t["from"], t["to"], t["neighbour"]) + struct.pack(">dd", t["mw_per_rad"], t.get("shift_mw", 0))
 
+    def standby(s: Json) -> bytes:
+        return raw(s["link"]) + raw(s["link_proof"]) + b"".join(raw(s[copy]["round"]) + raw(s[copy]["round_proof"]) for copy in COPIES)
+
     land, outside = m.get("territory", {}), m.get("outside_model")
     sizes = dict(message=32, link=32, link_proof=64, round=96, round_proof=48, seal=32, seal_proof=64)
     return b"".join([uint(1 + m["party"].startswith("agent"), number(m["party"])),
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
                      listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False) + 2 * ("vault_from" in m) + 4 * ("links" in land)
-                                                                     + 8 * ("gateways" in m) + 16 * ("pledge" in m) + 32 * ("register" in m)]),
+                                                                     + 8 * ("gateways" in m) + 16 * ("pledge" in m) + 32 * ("register" in m)
+                                                                     + 64 * ("standby" in m)]),
                      vault_entry(m["vault_from"]) if "vault_from" in m else b"", listed(land["links"], link_outline) if "links" in land else b"",
                      listed(m["gateways"]["loads"], lambda g: uint(g["bus"]) + struct.pack(">d", g["mw"])) + listed(m["gateways"].get("lines", []), tie)
                      if "gateways" in m else b"",
                      listed(m["pledge"].get("ties", [])) if "pledge" in m else b"", raw(m.get("register", "")),
                      listed(m.get("outside_links", []), lambda x: uint(x["link"]) + struct.pack(">d", x["mw"])) if "register" in m else b"",
+                     uint(m.get("not_before", 0)) if "register" in m else b"", standby(m["standby"]) if "standby" in m else b"",
                      bytes([land.get("phase_shifters", False) + 2 * bool(outside)]),
                      sized(outside.encode()) if outside else b"",
                      *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
@@ -202,9 +208,17 @@ class Roster:
         return ed25519.verify(self.members[party]["keys"]["message"], message, signature)
 
     def quorum_keys(self, bitmap):
-        bits = int.from_bytes(raw(bitmap), "little")
-        need(bits >> len(self.regions) == 0 and bits.bit_count() >= self.quorum, "its signers are not a quorum")
-        return self.keys("round", [r for i, r in enumerate(self.regions) if bits >> i & 1])
+        """A region's own key counts two halves, and each copy's key one, but no region counts more than two."""
+        bits, n = int.from_bytes(raw(bitmap), "little"), len(self.regions)
+        agents = [(r, self.members[f"agent-{r}"]) for r in self.regions]
+        voters = [(m["keys"]["round"], r, 2) for r, m in agents]
+        voters += [(m["standby"][copy]["round"], r, 1) for r, m in agents if "standby" in m for copy in COPIES]
+        signers, halves = [voter for i, voter in enumerate(voters) if bits >> i & 1], dict.fromkeys(self.regions, 0)
+        for _, region, weight in signers:
+            halves[region] = min(halves[region] + weight, 2)
+        needed = min(2 * self.quorum, max(2 * self.quorum - 1, n + (n - 1) // 3 + 1))
+        need(bits >> len(voters) == 0 and sum(halves.values()) >= needed, "its signers are not a quorum")
+        return tuple(key for key, _, _ in signers)
 
 
 class Pool:

@@ -184,6 +184,24 @@ import documents
 documents.Pool(json.load(open(sys.argv[1]))).outcome(json.load(open(sys.argv[2])))
 `
 
+func askTheChecker(t *testing.T, p *pooltest.Pool, o *signed.Outcome) ([]byte, error) {
+	poolPath, path := filepath.Join(t.TempDir(), "pool.json"), filepath.Join(t.TempDir(), "dispatch.json")
+	write(poolPath, p.Pool.Marshal())
+	write(path, must(document.WriteOutcome(p.Pool, o)))
+	readsPython(t)
+	return exec.Command("python3", "-B", "-c", readWithTheChecker, poolPath, path).CombinedOutput()
+}
+
+func TestTheCheckerReadsAPoolWithARegister(t *testing.T) {
+	need(t, "python3")
+	p := pooltest.New(4, 2)
+	p.Regions[2].Register.Edition, p.Regions[2].Register.NotBefore = "later", 1
+	p.EnrolStandIn(3)
+	if out, err := askTheChecker(t, p, p.Save()); err != nil {
+		t.Errorf("the checker says: %s", out)
+	}
+}
+
 func TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled(t *testing.T) {
 	longtest.Medium(t)
 	need(t, "python3")
@@ -212,11 +230,7 @@ func TestEveryReaderHoldsAnUndispatchedRegionToWhatItEnrolled(t *testing.T) {
 				c.change(&parts[2])
 			}, 3)
 			readByBoth(t, p, o, map[bool]string{false: "undispatched"}[c.valid])
-			poolPath, path := filepath.Join(t.TempDir(), "pool.json"), filepath.Join(t.TempDir(), "dispatch.json")
-			write(poolPath, p.Pool.Marshal())
-			write(path, must(document.WriteOutcome(p.Pool, o)))
-			readsPython(t)
-			out, err := exec.Command("python3", "-B", "-c", readWithTheChecker, poolPath, path).CombinedOutput()
+			out, err := askTheChecker(t, p, o)
 			if (err == nil) != c.valid || err != nil && !bytes.Contains(out, []byte("is undispatched")) {
 				t.Errorf("the checker says: %s", out)
 			}

@@ -1,6 +1,7 @@
 package docs_test
 
 import (
+	"bytes"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -21,5 +22,8 @@ func TestEveryReaderCountsHalves(t *testing.T) {
 		o := p.Save()
 		o.Confirmed = p.SignedBy(o.ConfirmationDigest(), c.keys...)
 		readByBoth(t, p, o, c.objection)
+		if out, err := askTheChecker(t, p, o); (err == nil) != (c.objection == "") || err != nil && !bytes.Contains(out, []byte("not a quorum")) {
+			t.Errorf("of the keys %v the checker says: %s", c.keys, out)
+		}
 	}
 }
