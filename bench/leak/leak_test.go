@@ -1,9 +1,13 @@
 package main
 
 import (
+	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/offline/solve"
 	"tieline.dev/tieline/internal/offline/synth"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -55,5 +59,40 @@ func TestAFalseForecastDrawsOutOnlyTheOffersThatAreShared(t *testing.T) {
 	honest, exact, coarse := found[0], found[2], found[3]
 	if honest.Drawn > 0 || exact.Drawn < exact.Held/5 || coarse.Drawn > exact.Drawn/3 || coarse.Solved != exact.Solved {
 		t.Errorf("%+v", found)
+	}
+}
+
+// A region's headroom is its units' limits less their published outputs. This is S10.
+func TestAFalseForecastDrawsOutNoUnitsLimit(t *testing.T) {
+	if openbug.Expect(t, `one outlook shows the limits of \d+ more units`) {
+		return
+	}
+	w, err := synth.Generate(synth.Options{Seed: 1, Buses: 300, Regions: 5, Intervals: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := probe{w: w, method: pool.Settings{}.Optimiser(), hostile: bestConnected(w.Base()), lies: true, coarse: true}
+	var solver solve.Pool
+	last, shown := new(solve.Dispatch), map[int]bool{}
+	play := func(regions []*grid.Region, interval int) {
+		if last, _, err = p.dispatch(&solver, regions, interval, last); err != nil {
+			t.Fatal(err)
+		}
+		outputsMW := last.OutputsMW()
+		for i, r := range p.regions(1) {
+			for _, g := range r.Gens {
+				if i != p.hostile && movable(g) && math.Abs(outputsMW[g.ID]-g.MaxMW) < roundingMW {
+					shown[g.ID] = true
+				}
+			}
+		}
+	}
+	play(p.regions(1), 1)
+	before := len(shown)
+	for step := range pool.MaxOutlook {
+		play(p.advisory(step+2, step), step+2)
+	}
+	if len(shown) > before {
+		t.Errorf("one outlook shows the limits of %d more units than the dispatch did", len(shown)-before)
 	}
 }
