@@ -624,7 +624,7 @@ components:
         shared_unknown:
           type: boolean
           description: |
-            Given only if true. The agent has no record of sealing this dispatch, as when its region is held. So `violations` has only those that are listed
+            Given only if true. The agent has no record of sealing this dispatch, as when its region is held or it is the follower. So `violations` has only those that are listed
             under this region. Read the dispatch from a replica for the overloads of its other ties and interfaces.
         penalty: {type: number, description: "Of the violations that are listed under this region, in $/h."}
 
