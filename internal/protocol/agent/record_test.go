@@ -53,3 +53,41 @@ func TestAnAgentRecordsItsBidsUntilAnOutcomeIsMadeWithoutItsStandby(t *testing.T
 		t.Error("it goes on writing intents")
 	}
 }
+
+func TestARecordServesOnlyItsOwnOpeningAndOnlyWithTheIntent(t *testing.T) {
+	b := closedWithStandby(t)
+	b.send(1, b.final())
+	stored := &vault.Receipt{Holds: b.vault.record.write}
+	b.send(1, stored)
+	if b.send(2, stored); b.awaitsRecord() {
+		t.Fatal("the record is not confirmed")
+	}
+	r := b.vault.record
+	for name, other := range map[string]record{
+		"another opening of the interval": {new(*r.of), r.intent, r.write},
+		"an earlier intent":               {r.of, r.intent - 1, r.write},
+	} {
+		if b.vault.record = other; !b.awaitsRecord() {
+			t.Errorf("it would seal on a record of %s", name)
+		}
+	}
+}
+
+func TestACopyWithNoOpenIntervalAwaitsNoRecord(t *testing.T) {
+	if b, _ := following(t); b.awaitsRecord() {
+		t.Error("it would promise an answer to a dispatch that it has no bid in")
+	}
+}
+
+func TestAnOutlookAwaitsNoRecord(t *testing.T) {
+	b := closedWithStandby(t)
+	p := pooltest.New(4, 3, pooltest.WithStandby).WithOutlook(1)
+	base := p.Save()
+	advisory, err := p.Pool.Advisory(pool.Base{Roster: base.Head.Roster, Interval: base.Last(), Dispatch: base.Digest()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if b.pool = advisory; b.awaitsRecord() {
+		t.Error("it would wait for a vault that it never writes")
+	}
+}

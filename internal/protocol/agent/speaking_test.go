@@ -150,6 +150,9 @@ func TestAStandbyThatThePoolDoesNotListClaimsNothing(t *testing.T) {
 	if b.admit(); b.vault.writer.Phase() != vault.Idle {
 		t.Error("it has claimed the first copy's vault")
 	}
+	if _, may := b.mayClaim(); may { // a claim that loses leaves it idle too
+		t.Error("it would claim")
+	}
 }
 
 func TestAFollowerShowsNoOutlineThatItsLeaderDidNotSign(t *testing.T) {
@@ -158,5 +161,20 @@ func TestAFollowerShowsNoOutlineThatItsLeaderDidNotSign(t *testing.T) {
 	forged.Signature[0]++
 	if b.send(1, &message.Outline{Header: forged}); sent[message.Share](b) != nil {
 		t.Error("it passes the header on")
+	}
+}
+
+func TestAFollowerThatHasSinceClaimedVotesForNoOutline(t *testing.T) {
+	b, claim := following(t)
+	final := b.p.Open().Finish().Final()
+	if b.signs(&message.Outline{Header: final.Header, Head: &final.Draft.Head}) {
+		t.Fatal("it votes before a witness has")
+	}
+	silent := &message.Watch{Claim: claim, Silent: true}
+	if b.send(1, silent); !b.claims(2, silent) {
+		t.Fatal("it does not claim")
+	}
+	if b.vouch(&final.Header); b.signs() {
+		t.Error("as the speaker, it votes for a dispatch that it has not sealed")
 	}
 }

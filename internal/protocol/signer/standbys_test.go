@@ -2,6 +2,7 @@ package signer
 
 import (
 	"crypto/rand"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/crypto/bls"
@@ -116,5 +117,25 @@ func TestStandbysGoOneAtATime(t *testing.T) {
 	p.Save()
 	if !consents(p.StandbysDraft(false, 2)) {
 		t.Error("a second can never go")
+	}
+}
+
+func TestTwoStandbysCannotGoTogetherHoweverWidelyTheQuorumsOverlap(t *testing.T) {
+	p := pooltest.New(6, 2, pooltest.WithStandby)
+	older := p.Pool.Current()
+	p.SetStandbys(false, 1, 2)
+	if err := CheckOverlap(older, p.Pool.Current()); err == nil || !strings.Contains(err.Error(), "one at a time") {
+		t.Error("their removal gives", err)
+	}
+}
+
+func TestAStandbyThatWasFirstSeenInATurnWasNotSeenBeforeIt(t *testing.T) {
+	r := replicaOf(t, pooltest.New(4, 2, pooltest.WithStandby))
+	for region := 1; region <= 4; region++ {
+		r.Heard(pool.Agent(region), 0, signed.Progress{Version: 1})
+		r.HeardSeated(pool.Standby(region), signed.Progress{Version: 1, Turn: 2})
+	}
+	if r.SeenBefore(2) || !r.SeenBefore(3) {
+		t.Error("the standbys' turn does not decide")
 	}
 }

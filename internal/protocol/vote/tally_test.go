@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -63,5 +64,14 @@ func TestASuspectsShareIsUsedOnlyIfNeeded(t *testing.T) {
 	add(digest, 0, 1, 2)
 	if aggregate, _ := tally.Aggregate(map[int]bool{1: true}); aggregate == nil {
 		t.Error("one bad share in the past has cost the agent its vote")
+	}
+}
+
+func TestAShareOfAKeyThatTheRosterLacksIsNotKept(t *testing.T) {
+	tally, roster, _ := tallyOfFour()
+	tally.Add(-1, bls.Share{})
+	tally.Add(roster.RoundKeys(), bls.Share{})
+	if kept := tally.Received().Shares; len(kept) > 0 {
+		t.Errorf("it keeps %d", len(kept))
 	}
 }
