@@ -28,7 +28,8 @@ func (p *Party) CheckNotCold() error {
 		return fmt.Errorf("%s: %w", p.Path(coldFile), err)
 	}
 	if site.Standby {
-		return fmt.Errorf("%s is a cold standby: make it again with 'tieline standby'. If the live copy is lost and "+
+		return fmt.Errorf("%s is a cold standby, so neither it nor any folder named with it can run: leave it out, and make it again "+
+			"with 'tieline standby' (see \"keep a standby\" under format 5 in CHANGELOG.md). If the live copy is lost and "+
 			"its machine is off, remove %s, and this one takes its place", p.Dir, p.Path(coldFile))
 	}
 	return nil

@@ -35,4 +35,9 @@ func TestOnlyTheFirstCopySignsForItsOperator(t *testing.T) {
 			t.Errorf("%s: %v", text, err)
 		}
 	}
+	ok(os.WriteFile(first.Path(coldFile), []byte(`{"standby": true}`), public))
+	said, changes := first.CheckNotCold().Error(), string(must(os.ReadFile("../../../CHANGELOG.md")))
+	if step := "keep a standby"; !strings.HasPrefix(said, first.Dir+" ") || !strings.Contains(said, step) || !strings.Contains(changes, "| "+step) {
+		t.Error("the error does not name the folder and a step of the changelog:", said)
+	}
 }
