@@ -13,7 +13,7 @@ Most finds have one cause: **code that knows of regions or speakers, where it ha
 | 4 | A pool of three refused every interval, after 214 claims in two, beside a sound standby. | A speaker that crashes at each opening, and is back within a second | A restarted copy claimed at once, and so was never missed. At its second restart in an open interval the other copy now comes first. |
 | 5 | An interval took 17 s. | A follower that restarts while its half is needed | The leader skipped only the round numbers that speakers had reserved. It now skips the followers' too. |
 | 6 | The role moved every 2 s until the interval ended. | Files that stop at both copies, under `wait_for_inputs` | Rule 12 asked whether a copy was fed when it pleaded, and not when it claimed. It now moves there and back once in an interval. |
-| 7 | A replica queues a receipt for each offer, up to 4,000 a second, while its vault is paused. **Not mended.** | A lying follower | [A patch](attack-standbys-receipts.patch) owes it one. See 9. |
+| 7 | A replica queues a receipt for each offer, up to 4,000 a second, while its vault is paused. **Open: R40.** | A lying follower | [A patch](attack-standbys-receipts.patch) owes it one. See 9. |
 | 8 | A region is left out beside a sound standby. **Open: R35.** | A speaker whose clock is behind | See below. |
 | 9 | Intervals are refused that a pool with no standbys saves. **Open: R39.** | Syncs of 3.5 s at every replica | See below. |
 

@@ -3,6 +3,7 @@ package vault
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -26,5 +27,29 @@ func TestAFollowerAddsNothingToTheSpeakersRun(t *testing.T) {
 		if taken := r.keeper.desks.byRegion[1].tip == e.Ref(); taken == from.IsStandby() {
 			t.Errorf("from %s, taken is %t", from, taken)
 		}
+	}
+}
+
+// The keeper's output may have to wait for seconds, while a replica keeps its disk for the rounds. This is R40.
+func TestAFollowersFloodOfOffersDrawsOneReceipt(t *testing.T) {
+	if openbug.Expect(t, `it is sent \d{3}`) {
+		return
+	}
+	s := newStage(t, 3, 4)
+	s.put("plan", []byte("1"))
+	r, follower := s.replicas[0], pool.Standby(1)
+	for range 100 {
+		r.keeper.Receive(r.clock(), follower, new(Offer))
+		r.keeper.Receive(r.clock(), follower, &Offer{Notes: s.agents[0].writer.shelf.notes()})
+	}
+	out, _ := r.keeper.Step(r.clock())
+	receipts := 0
+	for _, e := range out.Send {
+		if e.To == follower {
+			receipts++
+		}
+	}
+	if receipts != 1 {
+		t.Errorf("it is sent %d", receipts)
 	}
 }
