@@ -14,8 +14,14 @@ import (
 
 // eachMeshAuction shows the auctions of a bare market, and of the whole one with closed breakers, of which some are monitored.
 func eachMeshAuction(t *testing.T, do func(*auction)) {
-	eachAuction(t, synth.Options{Buses: 3000, Regions: 40, Intervals: 1, Seed: 1}, 1000, do)
-	breakers := 0
+	meshed, breakers := false, 0
+	eachAuction(t, synth.Options{Buses: 6000, Regions: 40, Intervals: 1, Seed: 1}, 1000, func(a *auction) {
+		meshed = meshed || slices.ContainsFunc(a.problem.In, func(in model.Input) bool { return in.Report.Placing() != nil })
+		do(a)
+	})
+	if !meshed {
+		t.Error("no region of the bare market had a mesh")
+	}
 	whole := synth.Options{Buses: 2000, Regions: 40, Intervals: 1, Seed: 1, Market: true, Reserves: true}
 	eachAuctionOn(t, whole, 1000, withBreakers, func(a *auction) {
 		for _, in := range a.problem.In {
@@ -65,8 +71,8 @@ func TestAMeshGivesTheResponseOfItsOffers(t *testing.T) {
 			b.addGives(i)
 			for r := range n {
 				from, to := r*p.stride+r, r*p.stride+n
-				if off := model.DistanceMW(p.response[from:to], want[from:to]); !(off < 1e-9*dense.Largest(want)) {
-					t.Fatalf("row %d of %d is %g off, of %g", r, n, off, dense.Largest(want))
+				if off := model.DistanceMW(p.response[from:to], want[from:to]); !(off < 1e-9*want[0]) {
+					t.Fatalf("row %d of %d is %g off, of %g", r, n, off, want[0])
 				}
 			}
 			most, covered = max(most, len(p.limits)), covered || len(p.requirements) > 0 && len(p.blocks) > 0
