@@ -75,7 +75,10 @@ func docketLies() []docketLie {
 		{"not those of the pool", func(d D, _ B) { d.Tops = d.Tops[:15] }},
 		{"not those of the pool", func(d D, _ B) { d.Busy = append(d.Busy, nil) }},
 		{"do not add up", func(d D, _ B) { d.Census.Held = append(d.Census.Held, 0) }},
-		{"do not add up", func(d D, _ B) { d.Census.Held[2], d.Census.Held[3] = math.MaxInt, math.MaxInt }},
+		{"do not add up", func(d D, _ B) { // unless the sum wraps round
+			held := d.Census.Held
+			held[1], held[2], held[3] = held[1]+held[2]+held[3]+2, math.MaxInt, math.MaxInt
+		}},
 		{"do not add up", func(d D, _ B) { d.Census.Gaps = []contingency.Gap{{Number: 7}} }},
 		{"do not add up", gaps(contingency.Gap{Number: 6, Members: 3})},
 		{"do not add up", gaps(contingency.Gap{Number: 6, Members: 2}, contingency.Gap{Number: 6, Members: 1})},
