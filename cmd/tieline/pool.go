@@ -133,6 +133,9 @@ func (s *settingsFlags) over(base pool.Settings, names *grid.Directory) (_ pool.
 	if s.flags.Changed("offer-floor") {
 		base.Offers.Floor = s.offers.Floor
 	}
+	if err := base.CheckCounts(); err != nil {
+		return base, err
+	}
 	base.Market, err = s.market.over(s.flags, base.Market, names)
 	return base, err
 }
