@@ -128,7 +128,7 @@ Slow replicas were the worse case, and we had not expected it. Each row adds one
 | A replica passes on only a plea that outlasts its own lag. | 5 | 2 |
 | Its keeper, which pauses while the rounds need a slow disk, runs while a seal waits for it. | 4 | 3, in 19 to 29 s |
 
-The last moves came from writes that the pause had held up through a whole interval. A speaker now begins to count afresh at each outcome, and a paused replica passes on no plea. Syncs of 3.5 s then lose no interval.
+The last moves came from writes that the pause had held up through a whole interval. A speaker now begins to count afresh at each outcome, and a paused replica passes on no plea. Syncs of 3.5 s then lost no interval on the one seed that was played. But [seven seeds of twelve do lose one](../reviews/attack-standbys.md#slow-replicas), which is R39.
 A pool with standbys is still slower on such disks: with syncs of 1 s an interval takes up to 21 s, against 6 s.
 
 On real processes, 70,000 buses in 40 regions, one of 15,000, on lines of 10 Mbit/s, had no move in a cold interval, two calm ones and a switching.
