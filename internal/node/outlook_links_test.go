@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -27,12 +28,13 @@ func TestAnOutlookHoldsLittleOfAFloodAndTakesOnlyItsOwnMessages(t *testing.T) {
 		}
 
 		r.divert(liar, carried(2, []byte{0xff}))
-		for _, m := range []message.Message{new(message.Amendments), new(vault.Marks), new(message.Advisory), new(message.RollCall)} {
+		audit := dispatch.RequestOf(o.Pool.Current(), pool.Hash{1}, 2)
+		for _, m := range []message.Message{new(message.Amendments), new(vault.Marks), new(message.Advisory), new(message.RollCall), audit} {
 			r.divert(liar, carried(1, message.Encode(m)))
 		}
 		time.Sleep(time.Second)
-		if rejected := o.log.rejected()[liar]; rejected != 4 {
-			t.Errorf("it has rejected %d messages, of 4 that have no place in it", rejected)
+		if rejected := o.log.rejected()[liar]; rejected != 5 {
+			t.Errorf("it has rejected %d messages, of 5 that have no place in it", rejected)
 		}
 
 		junk := carried(1, make([]byte, 1<<20))

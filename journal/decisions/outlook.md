@@ -61,6 +61,19 @@ Only the first of each pair was built. So no part's gain was measured by itself.
 - **That refusing disclosure was enough.** Round data make close calls, a shortage beside an absent region calls for cuts, and a slow interval hurries. Each asks for a central solve, and would have ended the outlook just when it is wanted. None does so in an outlook.
 - **That abandoning the solver stops the work.** It stops only a leader's solve. Checks and trials go by their allowance, which now ends with the outlook.
 
+## No audits
+
+At first agents audited the regions that an advisory dispatch went without. So [a restart in the idle time](../reviews/attack-outlook.md) showed them the load at its every bus, though no binding interval had missed it.
+In the test that restarts one agent of four, each of the other three was sent its stand-in. Now no agent draws a region in an outlook, and neither end of a link passes an audit's messages there. In the same test no reply is made, and the outlook still finishes.
+
+**The cost** is that a lying majority of replicas can falsify an absent region's part of the advice. That binds nobody, the region is listed as absent, and any one member can already steer the advice by a false forecast.
+
+| not built | why |
+| --- | --- |
+| End the outlook when a region is missing | Any stall would cost everyone the advice. |
+| Let the region rejoin | It could sign twice, unless it kept a mark on its disk. A stall would still show its stand-in. |
+| Audit only those that the base went without, whose stand-ins are known already | A second rule, at both ends, which guards only advice. |
+
 ## What is left
 
 - A region that keeps adding offers for ten steps would end an outlook, and not be left out. In a binding interval it forces a central solve. No replica can tell it from an honest region whose price keeps moving. It is [R37](../reviews/attack-outlook.md).

@@ -8,7 +8,7 @@ Someone who wrote none of it attacked the outlook at d9731bb1, for about half an
 | --- | --- | --- | --- |
 | W38 | With no shortage price, a region foretold more load than the pool could serve. The API went on showing no shortage, and the log said `the outlook is complete`. | That advisory interval is refused, and only dispatches are kept. So the outlook before it still speaks for it. | **Open.** Every party now logs the refusal and its reason. |
 | R37 | One region ended an outlook before its first interval, and was not named or left out. | `attack.Bait` keeps every round from being the last. That forces a central solve, as in S7, and an outlook has none. | **Open.** |
-| | A restart in the idle time showed a region's stand-in, and so the load at its every bus, to the other agents. | They audit a region that an advisory dispatch goes without, as for any. SECURITY.md said so only of a region that shares its plans. | It is stated there, and the manual says when to restart. |
+| | A restart in the idle time showed a region's stand-in, and so the load at its every bus, to the other agents. | They audit a region that an advisory dispatch goes without, as for any. SECURITY.md said so only of a region that shares its plans. | Mended. [An outlook has no audits.](../decisions/outlook.md#no-audits) |
 | | One replica could have `client.Outlook` return advice for intervals that had passed, once no newer outlook showed that. One that merely lagged would too. | The client took the lowest `committed` that any replica gave. | Mended. A higher claim counts with that interval's outcome. |
 | | A replica's list had the client ask it for twelve advisory dispatches that could not exist. Each silence would cost 2 s. | Nothing held a key to the newest outcome, or to twelve intervals. | Mended. |
 | | A member's lines were still studied after their outlook had ended, on the cores that check the binding run's reports. | `study` looked at its context only while no core was free. | Mended. |
@@ -23,7 +23,7 @@ Someone who wrote none of it attacked the outlook at d9731bb1, for about half an
 - A real pool of four regions ran 70 intervals under the defaults, with ramps, stores, reserves, links, switchings and a shortage. No outlook ended early. Another was given its outlook by the manual's amendment.
 - A drill of 25,000 buses in 40 regions, one of them very large, finished both its outlooks.
 - `verify` and `verify.py` rejected advice with its wrapper taken off, advice that was relabelled, advice on another base, and a dispatch that was wrapped as advice.
-- Wrong flags and queries got clear errors. The exception is `--outlook -1`, which gets only `an integer is out of range`.
+- Wrong flags and queries got clear errors. The exception was `--outlook -1`, which got only `an integer is out of range`. That is mended, and so are the other negative counts and times.
 - With penalty prices, forecasts of 1,000 times the load, of negative load, of ratings near 0 and of every line or tie out were all solved, and no binding interval lacked a region afterwards.
 - A region that churned, dripped bids, stopped bidding or contradicted itself was left out of that outlook alone, and the rest went on. The binding run named nobody.
 - The metrics have the advice's own figures. They had no test, and now have one.

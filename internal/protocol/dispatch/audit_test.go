@@ -36,6 +36,17 @@ func TestAuditsAreSmallAndSeldomMissARegion(t *testing.T) {
 	}
 }
 
+func TestNobodyIsAuditedInAnOutlook(t *testing.T) {
+	p := pooltest.New(4, 3).WithOutlook(2)
+	advisory := p.Outlook(p.Save()).Pool.Current()
+	for r, want := range map[*pool.Roster]int{p.Pool.Current(): 1, advisory: 0} {
+		drawn, read := dispatch.DrawAudit(r, []int{2}, 1, rand.Reader), dispatch.WorthReading(r, 1)
+		if len(drawn) != want || read != (want > 0) {
+			t.Errorf("in an outlook: %t; an agent draws %v, and reads the absent: %t", r.IsAdvisory(), drawn, read)
+		}
+	}
+}
+
 func TestEveryAbsentRegionIsAsLikelyToBeDrawn(t *testing.T) {
 	const draws = 4000
 	r, absent, drawn := pooltest.New(100, 2).Pool.Current(), []int{2, 3, 5, 7, 11, 13, 17, 19, 23, 29}, map[int]float64{}

@@ -3,6 +3,7 @@ package message
 import (
 	"reflect"
 
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/vault"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -30,10 +31,11 @@ func OpenAdvisory(frame []byte, after uint64) (inside []byte, ok bool) {
 	return a.Frame, err == nil && a.After == after
 }
 
-// MayAdvise reports whether a message has a place in an outlook. That has one roster, and no vault, standby, detour or reader.
+// MayAdvise reports whether a message has a place in an outlook. That has one roster, and no vault, standby, detour, audit or reader.
 func MayAdvise(m Message) bool {
 	switch m.(type) {
-	case *Advisory, *Amendments, *Busy, *Detour, *Lull, *Outline, *Plea, *Present, *Recency, *RollCall, *Watch:
+	case *Advisory, *Amendments, *Busy, *Detour, *Lull, *Outline, *Plea, *Present, *Recency, *RollCall, *Watch,
+		*dispatch.AuditRequest, *dispatch.AuditReply:
 		return false
 	}
 	return reflect.TypeOf(m).Elem().PkgPath() != reflect.TypeFor[vault.Offer]().PkgPath()
