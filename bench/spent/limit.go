@@ -100,7 +100,7 @@ func (it *interval) mathematics(leader *party) (all, shortest float64) {
 		for _, job := range p.jobs {
 			switch {
 			case job.from < it.from || job.to > it.to:
-			case job.task == replica.Solving:
+			case job.task == replica.Solving && p == it.leaderAt(job.from): // a witness that solves beside it only repeats the work
 				solves, longest = solves+job.cpu, max(longest, job.cpu)
 			case job.task == replica.Drafting && p == leader:
 				dispatch = job.cpu

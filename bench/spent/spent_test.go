@@ -24,7 +24,7 @@ type script struct {
 	frames  uint32
 }
 
-const leader = "replica-1"
+const leader, witness = "replica-1", "replica-2"
 
 func us(ms int) trace.Time { return trace.Time(1e12 + 1000*ms) }
 
@@ -71,6 +71,8 @@ func scripted(t *testing.T) string {
 	s.job("solve", 10, 110, 200)
 	s.job("trial", 20, 109, 900)
 	s.job("dispatch", 350, 400, 40)
+	s.add(witness, trace.Record{Kind: trace.Start, Party: witness, Cores: 4, MbitS: 100})
+	s.add(witness, trace.Record{Kind: trace.Job, What: "solve", At: us(15), End: us(115), CPUUs: 200_000}) // beside the leader
 	s.add(leader, trace.Record{Kind: trace.Step, At: us(440), End: us(440)})
 	s.add(leader, trace.Record{Kind: trace.Event, What: "saved", Interval: 1, At: us(440)})
 	dir := t.TempDir()
