@@ -167,6 +167,8 @@ Seconds for each interval. A star marks a central solve. The warm-up comes befor
 
 ### Where the time goes now
 
+**These limits count a witness's solves as well as the leader's,** so the ratios are too low. [Later tables](separate-machines.md) do not.
+
 One traced run of B for each row, with `--intervals 4`, and 1% withheld from the leader at most. The warm-ups took 5.4, 2.2 and 6.8 s. No packet was lost.
 
 | row | interval | rounds | time | limit | distance + bytes + mathematics + syncs | time / limit | limit in two rounds |
