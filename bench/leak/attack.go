@@ -36,6 +36,8 @@ type attacker struct {
 	figures [][]float64  // by generator: all that its slopes have pointed to
 	bands   [][2]float64 // by generator: what its blocks leave possible
 
+	triesZero bool // it guesses $0 wherever the blocks allow that
+
 	// The interval in hand.
 	*transcript
 	previous *transcript
@@ -44,9 +46,9 @@ type attacker struct {
 }
 
 // attack returns the best guess at each of a region's generators.
-func attack(transcripts []transcript) []guess {
+func attack(transcripts []transcript, triesZero bool) []guess {
 	gens := len(transcripts[0].data.Gens)
-	a := &attacker{guesses: make([]guess, gens), figures: make([][]float64, gens), bands: make([][2]float64, gens)}
+	a := &attacker{guesses: make([]guess, gens), figures: make([][]float64, gens), bands: make([][2]float64, gens), triesZero: triesZero}
 	for a.interval = range transcripts {
 		a.transcript = &transcripts[a.interval]
 		a.network = newNetwork(a.data, a.equivalent)

@@ -31,7 +31,7 @@ func (a *attacker) readBids(round int, report *model.Report) {
 			}
 			near := block.Price - math.Copysign(width, block.HighMW+block.LowMW)
 			low, high := min(near, block.Price), max(near, block.Price)
-			if *band == [2]float64{} || low >= band[1] || high <= band[0] { // the offer has changed, or this is its first band
+			if *band == [2]float64{} && !a.triesZero || low >= band[1] || high <= band[0] { // the offer has changed, or this is its first band
 				*band = [2]float64{low, high}
 			}
 			band[0], band[1] = max(band[0], low), min(band[1], high)

@@ -47,6 +47,16 @@ func TestTheDefaultWindowShowsUnderATenthOfIdleOffers(t *testing.T) {
 	}
 }
 
+// This is S11.
+func TestGuessingZeroFindsUnderATenthOfIdleOffers(t *testing.T) {
+	if openbug.Expect(t, `the attack guesses \d+ of \d+ offers`) {
+		return
+	}
+	if found := measure(smallPool(t, 10, pool.Settings{}.Optimiser())); 10*found.WithZero >= found.Held {
+		t.Errorf("the attack guesses %d of %d offers", found.WithZero, found.Held)
+	}
+}
+
 func TestAFalseForecastDrawsOutOnlyTheOffersThatAreShared(t *testing.T) {
 	w, err := synth.Generate(synth.Options{Seed: 1, Buses: 300, Regions: 5, Intervals: 14})
 	if err != nil {

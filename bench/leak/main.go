@@ -38,6 +38,7 @@ type tally struct {
 	Held      int    `json:"held"`
 	Pinned    int    `json:"pinned"`     // the most that any attack on the reports could be sure of, to a cent
 	Attacked  int    `json:"attacked"`   // that our attack on the reports got right, lucky guesses included
+	WithZero  int    `json:"with_zero"`  // the same, if it guesses $0 wherever that fits
 	FromCosts int    `json:"from_costs"` // that our attack on the published costs got right
 	Either    int    `json:"either"`     // that either of our attacks did
 }
@@ -105,13 +106,14 @@ func measure(played [][]transcript) *tally {
 				sum.Bytes += len(wire.Encode(report))
 			}
 		}
-		fromReports, fromCosts := attack(transcripts), readCosts(transcripts)
+		fromReports, withZero, fromCosts := attack(transcripts, false), attack(transcripts, true), readCosts(transcripts)
 		_ = parallel.Each(len(fromReports), runtime.GOMAXPROCS(0), func(gen int) error {
 			if neverMarginal(transcripts, gen) {
 				a, b := right(transcripts, gen, fromReports[gen]), right(transcripts, gen, fromCosts[gen])
 				count(&sum.Held, true)
 				count(&sum.Pinned, pinned(transcripts, gen, cent))
 				count(&sum.Attacked, a)
+				count(&sum.WithZero, right(transcripts, gen, withZero[gen]))
 				count(&sum.FromCosts, b)
 				count(&sum.Either, a || b)
 			}
