@@ -2,7 +2,7 @@
 
 At `e9d505af` four of the [hard days](../../docs/performance.md) ended in central solves. The solver was changed to cure that, and was tried in one process, by `internal/lab/scale`.
 Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the four no longer disclose their data. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
-[A second timing](#a-second-timing), at the end, has later figures.
+[A second timing](#a-second-timing) and [a third](#a-third-timing) have later figures.
 
 ## Method
 
@@ -255,3 +255,65 @@ Neither program had a refusal or a central solve. Two new runs logged a deposal 
 
 `judge-large` passes the first three intervals of `8b31f4be`, and fails the fourth, which is feasible and was refused: "region 1: an abridged report does not fit the report that it adds to". `6625f1a4` refuses it too, in 73 s for the whole run.
 That was R34, which [is mended](../bugs/market/offers-of-reserve-counted-as-factors.md). The region has 18,278 buses.
+
+## A third timing
+
+Old is `6b98f595` and new is `cebe7800`. **The new program refused the cold interval of `worst` in two runs of three, after a central solve with nobody lying.** The old one refused all 18 of that row's intervals.
+Only `narrow` and `breakers` meet all their limits.
+
+The seed, 926417, was new. The command and the kind of machine are as above. The two programs took turns on `worst`, `forty` and `brief`. The new one played seven more rows once each, on another machine.
+The answers were not judged. `site` and `forty-site` were not played: [separate machines](separate-machines.md) lost a site instead. Later commits, which change the checks of long lists, were not timed.
+
+Medians in seconds, as cold / calm / slowest hard. Misses of the new program are in bold.
+
+| row | old | new | limits | runs of each | withheld, % |
+| --- | --- | --- | --- | --- | --- |
+| `worst` | all refused | **54.8, refused** / **10.3** / **16.6** | 20 / 5 / 15 | 3 | 0 to 9 |
+| `forty` | 19.1 / 2.97 / 9.78 | **14.6** / 2.49 / **8.07** | 9 / 2.5 / 3.5 | 3 | 0 to 3 |
+| `brief` | 2.51 / 0.73 / 1.33 | 1.35 / **0.69** / **1.27** | 2 / 0.6 / 1 | 3 | 0 to 23 |
+| `narrow` | | 3.01 / 1.00 / 1.72 | 5 / 1.2 / 2 | 1 | 0 |
+| `breakers` | | 2.94 / 1.53 / 2.12 | 6 / 2 / 3 | 1 | 1 |
+| `switching` | | 5.54 / **2.42** / **4.36** | 7.5 / 2 / 3 | 1 | 2 |
+| `shortage` | | 8.15 / **3.76** / 7.30 | 10 / 3.5 / 8 | 1 | 2 |
+| `congestion` | | 5.43 / **2.32** / **14.6** | 7.5 / 2 / 8 | 1 | 1 |
+| `cascade` | | 5.47 / **2.28** / 10.4 | 7.5 / 2 / 15 | 1 | 2 |
+| `lists` | | 9.68 / **4.24** / **7.62** | 15 / 3.5 / 6 | 1 | 7 |
+
+Every run follows, each row's in the order played. A star marks a central solve, and R a refusal.
+
+| row | program | withheld | warm-up: s, MB | 1, cold | 2, calm | 3, calm | 4 | 5 | 6 | rounds | MB in each |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `worst` | old | 5% | 11.6, 33 | 54.89\* R | 54.91\* R | 54.89\* R | 54.91\* R | 54.76 R | 54.79 R | 13 7 9 9 9 9 | 124 90 118 118 136 255 |
+| `worst` | new | 0% | 3.6, 33 | 54.82\* R | 11.09 | 9.42 | 10.84 | 12.84 | 17.29 | 17 3 3 3 4 5 | 365 59 54 58 75 81 |
+| `worst` | old | 0% | 6.1, 33 | 54.92\* R | 54.92\* R | 54.91\* R | 54.93\* R | 54.91\* R | 54.92\* R | 14 8 8 9 8 7 | 137 102 104 119 105 91 |
+| `worst` | new | 9% | 5.1, 33 | 50.82 | 12.68 | 10.94 | 12.82 | 16.20 | 16.27 | 11 3 3 3 4 5 | 313 60 53 60 74 81 |
+| `worst` | old | 2% | 9.6, 33 | 54.91\* R | 54.91\* R | 54.92\* R | 54.96\* R | 54.75 R | 54.92\* R | 14 8 8 10 9 7 | 137 102 101 137 132 91 |
+| `worst` | new | 0% | 3.7, 33 | 54.79\* R | 11.45 | 9.11 | 10.92 | 12.22 | 16.60 | 16 3 3 3 4 5 | 356 59 52 59 74 81 |
+| `forty` | old | 0% | 2.3, 31 | 19.13 | 3.43 | 2.44 | 7.85 | 10.10 | 7.89 | 11 3 2 4 4 3 | 107 37 23 72 75 63 |
+| `forty` | new | 0% | 2.6, 31 | 14.60 | 2.82 | 2.16 | 7.86 | 7.53 | 8.07 | 7 3 2 4 4 3 | 81 31 20 64 68 61 |
+| `forty` | old | 0% | 2.8, 31 | 19.02 | 3.43 | 2.51 | 7.62 | 9.17 | 8.23 | 11 3 2 4 4 3 | 107 37 24 72 75 64 |
+| `forty` | new | 1% | 1.8, 31 | 14.57 | 2.90 | 2.43 | 5.57 | 7.37 | 8.14 | 7 3 2 4 4 3 | 82 31 20 60 68 61 |
+| `forty` | old | 3% | 3.7, 31 | 20.52 | 3.72 | 2.76 | 8.10 | 9.78 | 7.46 | 11 3 2 4 4 3 | 107 36 23 72 75 63 |
+| `forty` | new | 0% | 2.6, 31 | 14.03 | 2.81 | 2.13 | 7.71 | 7.11 | 8.02 | 7 3 2 4 4 3 | 80 32 20 64 68 61 |
+| `brief` | old | 0% | | 2.22 | 0.73 | 0.67 | 0.82 | 1.11 | 1.32 | 10 2 2 2 3 4 | 29 14 14 14 17 22 |
+| `brief` | new | 0% | 1.0, 43 | 1.35 | 0.69 | 0.68 | 0.83 | 1.07 | 1.28 | 5 2 2 2 3 4 | 21 14 14 14 17 21 |
+| `brief` | old | **23%** | | 2.52 | 0.80 | 0.78 | 1.05 | 1.31 | 1.37 | 10 2 2 2 3 4 | 30 14 14 14 17 22 |
+| `brief` | new | 0% | | 1.32 | 0.69 | 0.69 | 0.85 | 1.06 | 1.27 | 5 2 2 2 3 4 | 21 14 14 14 17 21 |
+| `brief` | old | 8% | 1.0, 43 | 2.51 | 0.70 | 0.76 | 0.87 | 1.11 | 1.33 | 10 2 2 2 3 4 | 30 15 14 14 18 23 |
+| `brief` | new | 0% | 1.0, 43 | 1.39 | 0.68 | 0.67 | 0.84 | 1.02 | 1.26 | 5 2 2 2 3 4 | 21 14 14 14 17 21 |
+| `narrow` | new | 0% | 1.7, 5 | 3.01 | 1.00 | 1.01 | 1.72 | 1.26 | 1.23 | 6 2 2 4 3 2 | 9 4 4 6 5 5 |
+| `breakers` | new | 1% | 5.5, 183 | 2.94 | 1.45 | 1.60 | 2.07 | 2.04 | 2.12 | 6 3 3 3 3 3 | 52 39 38 40 35 40 |
+| `switching` | new | 2% | 5.5, 210 | 5.54 | 2.39 | 2.44 | 3.49 | 4.36 | 3.78 | 6 3 3 3 4 3 | 78 56 54 57 74 50 |
+| `shortage` | new | 2% | 5.9, 212 | 8.15 | 3.79 | 3.74 | 7.30 | 5.70 | 6.21 | 7 3 3 4 3 4 | 135 84 82 131 135 161 |
+| `congestion` | new | 1% | 5.1, 210 | 5.43 | 2.35 | 2.29 | 14.56 | 13.59 | 6.45 | 6 3 3 6 3 3 | 80 56 54 107 76 66 |
+| `cascade` | new | 2% | 5.3, 210 | 5.47 | 2.40 | 2.16 | 9.65 | 9.86 | 10.35 | 6 3 3 6 5 5 | 79 56 55 128 120 128 |
+| `lists` | new | 7% | 5.1, 210 | 9.68 | 3.72 | 4.75 | 6.94 | 7.62 | 6.23 | 7 3 3 4 4 3 | 123 66 74 97 100 80 |
+
+- **In all three new runs of `worst` a leader was deposed in the cold interval,** which moved 313 to 365 MB. The run that saved it took 50.8 s. The logs were not kept, and the cause is not known.
+  The new program deposed nobody in any other interval. The old one did so in every interval of `worst`.
+- **`worst` depends heavily on the seed.** An earlier program saved all of seed 302145, with a cold interval of 28 s. One seed says little of this row.
+- The clear gain is in the cold interval, which plays 5 to 7 rounds in `brief` and `forty`, and played 10 or 11. The other intervals of those rows play the rounds that they did.
+- The calm and hard gains of `brief` are no larger than the old program's spread. Two of its old runs also had a busier host.
+- `forty` meets its calm limit by 0.01 s, and one run of three missed it.
+- **Calm intervals at 70,000 buses in 400 regions are slower than at the second timing:** 2.3 to 2.4 s against 1.7 to 1.9. So `cascade` no longer meets its limits.
+  Interval 3 plays three rounds here, and played two. The seeds differ, and the old program did not play these rows, so a loss is neither shown nor ruled out.
