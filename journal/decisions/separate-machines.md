@@ -75,5 +75,5 @@ Each pool was played by [`bench/machines/links`](../../bench/machines/README.md#
 
 The first table had a deadline of 169 s at 70,000 buses, and cut its site after 4 s, not 1.
 
-**Checks.** Every interval was saved, and only a lost site's regions were absent. `judge-large` passes all five of the first run's `worst`.
-It failed the last two until six switchings inside lost regions were taken out of its copy of the workload: no pool can know of those, and `WORKLOADS.md` has none. The second run's workload was played without its nine.
+**Checks.** Every interval was saved, and only a lost site's regions were absent. `judge-large` passes all five intervals of `worst` in both runs. The other pools were not judged.
+It failed the first run's last two until six switchings inside lost regions were taken out of its copy of the workload: no pool can know of those, and `WORKLOADS.md` has none. The second run's workload was played without its nine.
