@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/rounds"
 )
 
@@ -103,6 +105,32 @@ func TestOnlyOneSmallDispatchGoesOutEarly(t *testing.T) {
 		l.overlap.missing, l.early = c.missing, c.early
 		if l.maySendEarly(&draft{body: rd.Body, roster: b.it.roster, copyBytes: []int{c.copyBytes}}) != c.may {
 			t.Errorf("missing: %t, the second: %t, %d bytes: it should say %t", c.missing, c.early != nil, c.copyBytes, c.may)
+		}
+	}
+}
+
+// The new file has loads that no dispatch has shown, and its region may be back before a majority leave it out.
+func TestAStandInThatAnAmendmentHasReplacedIsNotShownEarly(t *testing.T) {
+	for _, c := range []struct {
+		enrols int
+		early  bool
+	}{{enrols: 1, early: true}, {enrols: 3, early: false}} {
+		b, rd := stillWithout(t)
+		b.p.EnrolStandIn(c.enrols)
+		b.send(peer2, &message.Amendments{List: b.p.Pool.Amendments})
+		if b.it.roster.Enrolled(c.enrols) == nil || b.it.register.Agrees(2) {
+			t.Fatal("it must have the new roster, and still wait for the region")
+		}
+		l := b.newLeader()
+		l.overlap.missing = true
+		if l.maySendEarly(&draft{body: rd.Body, roster: b.it.roster}) != c.early {
+			t.Errorf("region %d has enrolled anew, and the leader's sending early should be %t", c.enrols, c.early)
+		}
+		unwitnessed := &exhibit{Round: &rounds.Round{Header: rd.Header}, roster: b.it.roster}
+		b.peers.find(peer2).status.Awaited = bls.NewBitmap(4)
+		b.peers.find(peer2).status.Awaited.Set(2)
+		if b.auditServer.mayShow(unwitnessed, 3) != c.early {
+			t.Errorf("region %d has enrolled anew, and showing region 3 on the leader's word should be %t", c.enrols, c.early)
 		}
 	}
 }
