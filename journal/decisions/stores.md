@@ -64,6 +64,13 @@ The last lost because it shows the exact offers of stores that no price has come
 
 Here the mean is 6% faster, and the worst interval 21% slower. So the figure depends on where the stores are. They also relieve the shortage, which makes the leader's work lighter.
 
+**A third timing,** at a71e1d42 and in the same way, had the new seed 418273. The mean was 2% faster, and the worst interval 12% slower.
+
+| interval | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | mean of the warm ones, and its range |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no store, seconds | 4.00 | 1.70 | 1.63 | 2.52 | 1.84 | 4.66 | 2.18 | 4.49 | 2.73; 2.62 to 2.83 |
+| 3,000 stores, seconds | 4.14 | 1.86 | 1.63 | 2.81 | 1.95 | 4.24 | 2.25 | 3.85 | 2.66; 2.62 to 2.72 |
+
 **What the extra rounds are for.** We listed what each round of `solve` lacked in intervals 2 to 5, on a third seed. A first round lacked 3 to 20 offers: stores that had never been shown, shortages, and other units.
 Each second round that was not the last lacked one pair, in one region. No round lacked only stores' offers, so to bid every store would have saved none by itself. A grid without stores is simply stiller: two of its four intervals lacked nothing.
 
@@ -76,3 +83,4 @@ the disclosure, which has no energies, so every such interval was refused. Those
 
 **A failure that is not of the stores.** `make-stores --faults` sets a deadline of 12 s, so the patience is 1.5 s. With 40 regions its `kill` empties the disks of a process of ten, and on a busy machine those were back after 1.8 s.
 They were left out, which the judge does not allow for a fault of 0.5 s. 6b98f595 does the same. With the usual deadline they are covered.
+On a quiet machine the judge passes three such drills of `goc2000-40-market`: seed 884108, which had failed, and the new seeds 552901 and 552902.
