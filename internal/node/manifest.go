@@ -74,7 +74,8 @@ func surveyVaults(dir disk.FS, p *pool.Pool, state map[string][]byte) (intact, d
 }
 
 // entriesInForce lists those that hold the regions' present inputs, by the notes in a folder's state.
-func entriesInForce(dir disk.FS, p *pool.Pool, state map[string][]byte) volumes.Contents {
+// lacks has each region's newest one that the folder does not hold. Those before it cannot be known.
+func entriesInForce(dir disk.FS, p *pool.Pool, state map[string][]byte) (needed volumes.Contents, lacks []vault.Place) {
 	needed, files := volumes.Contents{}, volumes.Open(dir)
 	for _, agent := range p.Current().Agents {
 		region := agent.Party.ID
@@ -84,15 +85,17 @@ func entriesInForce(dir disk.FS, p *pool.Pool, state map[string][]byte) volumes.
 		}
 		var from vault.Stamp
 		for ref := head; !ref.IsZero() && !ref.Before(from); {
-			needed.Add(vault.Place{Region: region, Stamp: ref.Stamp})
+			place := vault.Place{Region: region, Stamp: ref.Stamp}
+			needed.Add(place)
 			e := vault.ReadEntry(files, region, ref)
 			if e == nil {
+				lacks = append(lacks, place)
 				break
 			}
 			from, ref = cmp.Or(from, e.From), e.Prev
 		}
 	}
-	return needed
+	return needed, lacks
 }
 
 // entriesLost describes the entries that a folder should have and lacks. It is nil if there are none.
@@ -127,7 +130,8 @@ func (m *manifest) check(dir disk.FS, p *pool.Pool) (lacks []error, err error) {
 	if m.entries != nil {
 		expected = m.entries
 	} else if m.owner != "" { // an older backup lists nothing, but has notes of the newest entries
-		expected = volumes.Union(expected, entriesInForce(dir, p, m.state))
+		inForce, _ := entriesInForce(dir, p, m.state)
+		expected = volumes.Union(expected, inForce)
 	}
 	if lost := entriesLost(expected.Without(intact)); lost != nil {
 		lacks = append(lacks, lost)
