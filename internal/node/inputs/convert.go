@@ -170,21 +170,55 @@ func (s *Store) askAboutTakenOver(buses, gens []int) {
 
 // askAboutMovedReserves is for format 3, whose amendments could give a product's or a zone's number to another.
 func (s *Store) askAboutMovedReserves() {
-	history, moved := s.outlook.ReserveHistory, map[lists.Subject]bool{}
+	moved := s.outlook.everMoved()
+	if len(moved) == 0 {
+		return
+	}
+	s.takeOut(s.base, askIfMoved(moved))
+	if len(s.sources) == 0 {
+		s.note(unreadFilesKey, true)
+	}
+}
+
+// unreadFilesKey marks a vault that was converted before it had any files, as one is that has been begun anew.
+// The folder may still have rows from before format 5.
+const unreadFilesKey = "unread-files"
+
+// convertFirstFiles is for the contents that the store is about to have, with some files.
+func (s *Store) convertFirstFiles(next *contents, f Files) {
+	if next.notes[unreadFilesKey] == nil {
+		return
+	}
+	if f.Warning == "" { // no file in the folder has been passed over
+		next.forget(unreadFilesKey)
+	}
+	ask := askIfMoved(s.outlook.everMoved())
+	next.takeOut(new(grid.Region), func(source string, e lists.Entry) *ruling {
+		if _, hadFile := s.sources[lists.All[e.List].Name]; hadFile || source != fromFile {
+			return nil // it has come since, under today's numbers
+		}
+		return ask(source, e)
+	})
+}
+
+// everMoved has the numbers of the products and zones whose meaning has changed since the region joined.
+func (o *Outlook) everMoved() map[lists.Subject]bool {
+	history, moved := o.ReserveHistory, map[lists.Subject]bool{}
 	for i := 1; i < len(history); i++ {
 		for _, number := range movedReserves(history[:i], history[i]) {
 			moved[number] = true
 		}
 	}
-	if len(moved) == 0 {
-		return
-	}
-	s.takeOut(s.base, func(_ string, e lists.Entry) *ruling {
+	return moved
+}
+
+func askIfMoved(moved map[lists.Subject]bool) func(string, lists.Entry) *ruling {
+	return func(_ string, e lists.Entry) *ruling {
 		if !slices.ContainsFunc(e.Subjects(), func(number lists.Subject) bool { return moved[number] }) {
 			return nil
 		}
 		return &ruling{ask: true, why: "is for a reserve product or zone whose number has changed its meaning"}
-	})
+	}
 }
 
 // askAboutUnnamedModel is for format 1, which did not say under which model of the outside a gateway's load was given.

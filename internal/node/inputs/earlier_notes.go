@@ -132,7 +132,7 @@ func (s *Store) earlierMeanings() (was meanings) {
 		}
 	}
 	var had struct{ Buses, Generators []int }
-	if s.noted(equipmentKey, &had) {
+	if s.noted(equipmentKey, &had) && had.Buses != nil { // for format 1, the upgrade notes only what is new
 		maps.DeleteFunc(was["bus"], func(id int, _ *meaning) bool { return !slices.Contains(had.Buses, id) })
 		maps.DeleteFunc(was["generator"], func(id int, _ *meaning) bool { return !slices.Contains(had.Generators, id) })
 	}

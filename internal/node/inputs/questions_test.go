@@ -142,6 +142,30 @@ func TestAFigureOfFormat3ForAProductThatWasEverMovedIsAQuestion(t *testing.T) {
 	}
 }
 
+func TestAVaultThatIsBegunAnewBidsNoOldRowUnderAMovedProductsNumber(t *testing.T) {
+	const header, oldRow = "interval,region,zone,product,mw\n", "1,7,0,1,80\n"
+	for name, oldRows := range map[string]string{"with an old row": oldRow, "with no file": ""} {
+		t.Run(name, func(t *testing.T) {
+			a := newUnmatched(t, TwoBuses(), spinning)
+			if oldRows != "" {
+				a.Expect(a.WriteFile("obligations.csv", header+oldRows), nil)
+			}
+			a.enrol(0, a.Region(), regulation, spinning)
+			a.upgrade(nil)
+			a.LoseUnwritten()
+			a.Vault = new(Vault)
+			a.Restart()
+			a.Restart()
+			if oldRows != "" {
+				a.ExpectAwaited("obligations")
+			}
+			a.Expect(a.WriteFile("obligations.csv", header+oldRows+"2,7,0,1,5\n"), nil)
+			a.open = 2
+			a.expectBid(`"mw":5`, `!"mw":80`)
+		})
+	}
+}
+
 func TestALoadOfFormat1IsAQuestionOnlyIfItMayBeAGatewaysUnderAnotherModel(t *testing.T) {
 	gateway := changed(func(r *grid.Region) {
 		r.Outside = []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 2, Share: 1}}, Model: "new"}}

@@ -28,7 +28,7 @@ const (
 )
 
 // keptNotes are the keys that a vault has too, with the same values.
-var keptNotes = []string{"numbering", "outside", "equipment"}
+var keptNotes = []string{"numbering", "outside", equipmentNote}
 
 type oldGiven struct {
 	grid.Inputs
@@ -72,6 +72,9 @@ func (p *Plan) convertInputs() error {
 	plans, doubted, err := readPlans(stored, p.party.Region, decided(p.stored).Last())
 	if err != nil {
 		return fmt.Errorf("the inputs kept in %s cannot be read: %w", p.party.InputsDir(), err)
+	}
+	if plans.Notes[equipmentNote] == nil {
+		plans.Notes[equipmentNote] = p.noteTakeover()
 	}
 	plans.Lost, plans.Feeds = plans.Lost || kept.Damaged(), p.party.Config.Feeds
 	if plans.Lost {

@@ -145,7 +145,7 @@ func TestAnOldCopyThatIsUpgradedLaterDoesNotBidItsFiles(t *testing.T) {
 
 // stepInputs converts the inputs of an agent whose newest outcome is of some interval, and returns the notes.
 func stepInputs(party *folder.Party, committed uint64) []string {
-	p := &Plan{party: party, stored: oldStore(&signed.Outcome{Refusal: &signed.Refusal{Last: committed}}, nil)}
+	p := &Plan{party: party, pool: oldPool().Pool, stored: oldStore(&signed.Outcome{Refusal: &signed.Refusal{Last: committed}}, nil)}
 	must(0, p.convertInputs())
 	for _, write := range p.writes {
 		must(0, write())
