@@ -104,6 +104,4 @@ The older random test keeps the faults of the vault, with a model that is now th
 - A gateway's load is for whichever model is in force in its interval. If an amendment is made after its first interval, a load that was given ahead for the new model is bid under the old one until then.
 - A model that is undone only after its first interval has opened still counts as called off. If its new equipment ever comes back, the inputs of those few intervals count again.
 - A reserve product that is dropped and added again gets its old figures back. They used to lapse.
-- The conversion knows of a product that format 3 moved only from a vault of that time. A vault that is begun anew after the upgrade reads the files and `region.json` under today's numbers.
-- Format 1 did not note its equipment. If such a region is upgraded between a takeover's amendment and its first bid, nothing makes it wait for those inputs.
 - Format 4 left a dropped product's figures out of its bids. A last bid of its own that was never written down cannot then be made again.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAFirstBackupNoticesThatItsPartyHasLostAFileOfAVault`.
 
-**Cost.** A backup fails, and must be repeated, if its replica is still fetching an entry of which it has the note.
+**Cost.** A backup [must wait](backup-came-before-an-entry.md) if its replica is still fetching an entry of which it has the note.
