@@ -32,10 +32,27 @@ func (p *Patch) startOf(e Excerpt) *list {
 		return nil
 	}
 	l, n := p.aide.listOf(e.Index), len(e.Outages)
-	if l == nil || n == 0 || n > len(l.outages) || &e.Outages[0] != &l.outages[0] || e.Rest != l.tails[n] {
+	if l == nil || n == 0 || n > len(l.outages) || e.Rest != l.tails[n] {
+		return nil
+	}
+	if &e.Outages[0] != &l.outages[0] && e.cutFrom != l {
 		return nil
 	}
 	return l
+}
+
+// shownIn takes the start of the list, and leaves out what that folds.
+func (l *list) shownIn(e Excerpt) []shown {
+	if e.cutFrom == nil {
+		return l.shown[:len(e.Outages)]
+	}
+	var some []shown
+	for at := range e.Outages {
+		if !e.Outages[at].Folded {
+			some = append(some, l.shown[at])
+		}
+	}
+	return some
 }
 
 // hashOf returns the tail at an excerpt's start.

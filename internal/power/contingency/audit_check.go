@@ -84,7 +84,7 @@ func (a *Audit) Steps(toleranceFactor float64) Step {
 	tasks = append(tasks, a.named.tasks(toleranceFactor, check)...)
 	for _, e := range append(slices.Clone(a.brief.Excerpts), a.doubted()) {
 		if l := a.startOf(e); l != nil {
-			tasks = append(tasks, func() error { return a.eachShownPair(e.Index, l.shown[:len(e.Outages)], check) })
+			tasks = append(tasks, func() error { return a.eachShownPair(e.Index, l.shownIn(e), check) })
 			continue
 		}
 		for run := range slices.Chunk(e.Outages, outagesPerRun) {

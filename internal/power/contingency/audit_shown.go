@@ -144,6 +144,9 @@ type shown struct {
 func (a *Audit) describe(e Excerpt) (outages []shown, err error) {
 	s := a.skeleton
 	for _, o := range e.Outages {
+		if o.Folded {
+			continue
+		}
 		if k := a.opened(o.Branch); k != nil {
 			outages = append(outages, shown{k, carried{o.FlowMW, o.BackMW}, boundMW(o.Grade), true})
 			continue

@@ -31,7 +31,7 @@ func (p *Patch) SolvesOnWhole() (count int) {
 func (p *Patch) Harmful(roomMW float64, g, top Grade) (harmful []bool) {
 	v := &View{Note: Note{RatesMW: slices.Repeat([]float64{roomMW}, len(p.sheet))}, TieRateMW: func(int) float64 { return roomMW }}
 	for _, fear := range p.fears(v, make([]carried, len(p.branches)), giveOf(func(int) float64 { return 0 }), signedMargin, top) {
-		harmful = append(harmful, !harmless(g, fear))
+		harmful = append(harmful, !harmless(g, fear.fear))
 	}
 	return harmful
 }

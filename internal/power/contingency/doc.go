@@ -31,6 +31,7 @@
 //   - The network: skeleton.go, trails.go, branch.go, patch.go, view.go and pair.go.
 //   - A region's own pairs: inside.go, survey.go, factors.go and own.go, and held.go if it is absent.
 //   - Other single outages: reach.go, brief.go, audit.go, audit_check.go and audit_shown.go.
+//   - Those of a wide region that come out far from the reader: sides.go and perils.go.
 //   - A named contingency: part.go, fault.go, graph.go, trip.go and event.go. If it loses units, also pickup.go,
 //     fleet.go and levers.go. If it opens a breaker, also tame_trip.go, lift.go and wide_trip.go.
 //   - The check of those: docket.go, docket_open.go, docket_census.go, docket_check.go, exposure.go, search.go and shortlist.go.

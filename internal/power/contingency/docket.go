@@ -69,6 +69,7 @@ type Start struct {
 type Entry struct {
 	Number int
 	Grade  Grade
+	Sides  Sides // of its part in the list's region
 	Parts  []Part
 	Digest merkle.Hash
 
@@ -93,6 +94,7 @@ type filed struct {
 	events [2]*event // as it was scheduled, and as it is published
 	kind   kind
 	grade  Grade
+	sides  map[int]Sides // by the index of a part's region
 }
 
 // file takes a fault's parts with their flows.
@@ -116,6 +118,7 @@ func (f *fault) file(carrying []Part) *filed {
 	if !f.feltEverywhere() {
 		c.grade = exactGradeOf(max(scheduled.strengthMW, published.strengthMW))
 	}
+	c.findSides()
 	return c
 }
 
@@ -158,19 +161,19 @@ func digestOf(parts []merkle.Hash) merkle.Hash {
 }
 
 // before returns the tail of a list that has one more entry at its strong end.
-func (t Tail) before(number int, g Grade, digest merkle.Hash) Tail {
-	link := append(make([]byte, 0, 128), "tieline/v1/named-list"...)
+func (t Tail) before(number int, g Grade, sides Sides, digest merkle.Hash) Tail {
+	link := append(make([]byte, 0, 128+MaxSides), "tieline/v1/named-list"...)
 	link = binary.BigEndian.AppendUint64(link, uint64(number))
 	link = append(append(link, g), digest[:]...)
 	link = append(append(link, t.Grade), t.Hash[:]...)
-	return Tail{merkle.Leaf(link), g}
+	return Tail{merkle.Leaf(append(link, sides...)), g}
 }
 
-// tailsOfNamed returns the tail at each place of a list, and one past the last.
-func tailsOfNamed(list []*filed) []Tail {
+// tailsOfNamed returns the tail at each place of a list of the region at an index, and one past the last.
+func tailsOfNamed(list []*filed, regionIndex int) []Tail {
 	tails := make([]Tail, len(list)+1)
 	for at, c := range slices.Backward(list) {
-		tails[at] = tails[at+1].before(c.number, c.grade, c.digest)
+		tails[at] = tails[at+1].before(c.number, c.grade, c.sides[regionIndex], c.digest)
 	}
 	return tails
 }
@@ -231,6 +234,7 @@ func (d *Docket) Code(c *wire.Coder) {
 func (e *Entry) Code(c *wire.Coder) {
 	wire.Uint(c, &e.Number)
 	wire.Uint(c, &e.Grade)
+	e.Sides.Code(c)
 	wire.List(c, &e.Parts, grid.MaxMembers)
 	if len(e.Parts) == 0 {
 		c.Fixed(e.Digest[:])

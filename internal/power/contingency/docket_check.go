@@ -142,7 +142,7 @@ func (n *namedAudit) fileAfresh(number int, parts []Part) (*filed, error) {
 func (n *namedAudit) checkOwnLists() error {
 	for k, list := range n.ownLists {
 		slices.SortFunc(list, strongestFirst)
-		if tailsOfNamed(list)[0] != n.ownTails[k] {
+		if tailsOfNamed(list, n.regionIndex)[0] != n.ownTails[k] {
 			return errors.New("the region's own named contingencies are hidden, invented, misstated or misgraded")
 		}
 	}

@@ -29,7 +29,7 @@ type namedAudit struct {
 }
 
 // openDocket sees that a docket, which may be nil, shows just what it commits to, and enough. feared is as Patch.fears gives it.
-func (a *Audit) openDocket(d *Docket, feared []float64) (*namedAudit, error) {
+func (a *Audit) openDocket(d *Docket, feared []dread) (*namedAudit, error) {
 	n, regions := &namedAudit{Audit: a, docket: d}, len(a.skeleton.regions)
 	if d == nil && len(a.under.Named) == 0 {
 		return n, nil
@@ -115,7 +115,7 @@ func (n *namedAudit) openStarts() error {
 			if before, seen := known[e.Number]; seen && before != mark {
 				return fmt.Errorf("there are two accounts of named contingency %d", e.Number)
 			}
-			known[e.Number], tail = mark, tail.before(e.Number, e.Grade, mark.Hash)
+			known[e.Number], tail = mark, tail.before(e.Number, e.Grade, e.Sides, mark.Hash)
 		}
 		// A list whose top is 0 is empty, which is all that its owner checks of it.
 		if s.List <= last || tail.Grade == 0 || !merkle.Verify(d.Root, tail.leaf(), s.List, len(d.Tops), s.Path) || tail.Grade != d.Tops[s.List] {
@@ -208,7 +208,7 @@ func (n *namedAudit) strongestUnknown() (grades []Grade, hasKind [kinds]bool) {
 }
 
 // checkShowsEnough sees that the bounds rule out all that the docket does not show.
-func (n *namedAudit) checkShowsEnough(feared []float64) error {
+func (n *namedAudit) checkShowsEnough(feared []dread) error {
 	grades, hasKind := n.strongestUnknown()
 	regions := len(feared)
 	boundsMW := finiteBoundsMW(grades[listOf(producers, 0, regions):])
@@ -217,7 +217,7 @@ func (n *namedAudit) checkShowsEnough(feared []float64) error {
 	for list, g := range grades {
 		// The bounds pass over a line that nothing moves. Any one contingency holds that to its emergency rating.
 		noneShown := g > 0 && !hasKind[list/regions]
-		if noneShown || !ruledOut(g, feared[list]) {
+		if noneShown || !ruledOut(g, feared[list].fear) && !n.clearsUnknown(list, feared[list]) {
 			region := n.skeleton.regions[list%regions].Region
 			return fmt.Errorf("some named contingencies of region %d that matter here are not shown", region)
 		}
@@ -228,6 +228,19 @@ func (n *namedAudit) checkShowsEnough(feared []float64) error {
 		}
 	}
 	return nil
+}
+
+// clearsUnknown reports whether all of a list that the check will not work out is harmless, by its grade or else by its sides.
+func (n *namedAudit) clearsUnknown(list int, d dread) bool {
+	at, found := slices.BinarySearchFunc(n.docket.Starts, list, func(s Start, list int) int { return s.List - list })
+	if !found || !ruledOut(n.docket.Starts[at].Rest.Grade, d.fear) {
+		return false
+	}
+	regions := len(n.skeleton.regions)
+	s := n.sifter(d, list%regions, kind(list/regions), signedMargin)
+	return !slices.ContainsFunc(n.docket.Starts[at].Entries, func(e Entry) bool {
+		return !n.knows(e.Number) && !ruledOut(e.Grade, d.fear) && !s.clears(e.Grade, e.Sides)
+	})
 }
 
 // finiteBoundsMW has 0 for a grade that no bound is asked to rule out.

@@ -21,7 +21,6 @@ type event struct {
 }
 
 func (f *fault) at(flowMW func(k *lost) float64) *event {
-	const rounding = 1e-4 // of what is sent, for all that cancels in an inflow
 	cells := make([]float64, 2*len(f.members))
 	e := &event{fault: f, flowsMW: cells[:len(f.members)], sentMW: cells[len(f.members):]}
 	for i := range f.members {
@@ -37,21 +36,28 @@ func (f *fault) at(flowMW func(k *lost) float64) *event {
 	e.inflows = make([][]float64, len(f.parts))
 	for part := range f.parts {
 		e.inflows[part] = f.inflow(e.sentMW, part)
-		sentMW, unitsMW := 0.0, 0.0
-		for i := range f.members {
-			switch mw := math.Abs(e.sentMW[i]); {
-			case f.members[i].part != part:
-			case i < len(f.opened):
-				sentMW += float64(mw * f.members[i].branch.leaving())
-			default:
-				unitsMW += mw
-			}
-		}
+		unitsMW, roundingMW := e.sentFrom(part)
 		// What the units lose is as if it were lost at the hub, and moved from there.
-		movedMW := max(transferMW(e.inflows[part])+unitsMW/2, unitsMW) + float64(rounding*sentMW)
+		movedMW := max(transferMW(e.inflows[part])+unitsMW/2, unitsMW) + roundingMW
 		e.strengthMW = max(e.strengthMW, float64(len(f.parts))*movedMW)
 	}
 	return e
+}
+
+// sentFrom returns what the units of one part lose, and how far rounding may have moved that part's inflow.
+func (e *event) sentFrom(part int) (unitsMW, roundingMW float64) {
+	const rounding = 1e-4 // of what is sent, for all that cancels in an inflow
+	sentMW := 0.0
+	for i := range e.members {
+		switch mw := math.Abs(e.sentMW[i]); {
+		case e.members[i].part != part:
+		case i < len(e.opened):
+			sentMW += float64(mw * e.members[i].branch.leaving())
+		default:
+			unitsMW += mw
+		}
+	}
+	return unitsMW, float64(rounding * sentMW)
 }
 
 // movedBy is what an event's part in the region at an index moves a branch by, given its shares at that region's ports.

@@ -31,7 +31,7 @@ func (f *Flow) InventAccount(briefs []*Brief, number, readerIndex int) {
 	invented := w.all[number-1].fault.file(parts)
 	list := listOf(splitsKnot, parts[0].Index, len(briefs))
 	w.lists[list] = []*filed{{fault: &fault{}}, invented}
-	w.tails[list] = tailsOfNamed(w.lists[list])
+	w.tails[list] = tailsOfNamed(w.lists[list], parts[0].Index)
 	var leaves []merkle.Hash
 	for _, tails := range w.tails {
 		leaves = append(leaves, tails[0].leaf())

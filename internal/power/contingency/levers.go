@@ -24,6 +24,13 @@ const (
 	signedLevelDoubt, replicatedLevelDoubt = 1e-9, 2e-8
 )
 
+func levelDoubt(margin float64) float64 {
+	if margin == signedMargin {
+		return signedLevelDoubt
+	}
+	return replicatedLevelDoubt
+}
+
 // A lever is how the units of the region at an index move one branch.
 type lever struct {
 	regionIndex  int
@@ -90,11 +97,11 @@ func abs32(x float32) float32 { return math.Float32frombits(math.Float32bits(x) 
 
 // unitFears is Patch.fears for the lists of contingencies that lose units. It takes a bound on the strengths in each of those
 // lists, and may understate a fear to which that is harmless. flows are by target.
-func (x *exposure) unitFears(v *View, flows []carried, give Give, f *fleet, topsMW []float32, margin float64) []float64 {
-	feared, regions := make([]float64, len(topsMW)), len(x.skeleton.regions)
-	doubt, slackMW := replicatedLevelDoubt, signedMW/2
+func (x *exposure) unitFears(v *View, flows []carried, give Give, f *fleet, topsMW []float32, margin float64) []dread {
+	feared, regions := make([]dread, len(topsMW)), len(x.skeleton.regions)
+	doubt, slackMW := levelDoubt(margin), signedMW/2
 	if margin == signedMargin {
-		doubt, slackMW = signedLevelDoubt, signedMW
+		slackMW = signedMW
 	}
 	for k := producers; k < kinds && f != nil; k++ {
 		first := listOf(k-producers, 0, regions)
@@ -118,11 +125,15 @@ func (x *exposure) unitFears(v *View, flows []carried, give Give, f *fleet, tops
 				continue
 			}
 			for l := range sieve(x.targets[at].index, share, min(upMW, downMW)) {
-				byRegion[l.regionIndex] = max(byRegion[l.regionIndex], fear(l))
+				if d, fear := &byRegion[l.regionIndex], fear(l); x.weighsSidesOf(l.regionIndex) && !math.IsInf(fear, 1) {
+					d.addPeril(peril{x.targets[at].index, fear, upMW, downMW, share})
+				} else {
+					d.addOther(fear)
+				}
 			}
 		}
 		for j := range byRegion {
-			byRegion[j] = max(byRegion[j], ofAll)
+			byRegion[j].addOther(ofAll)
 		}
 	}
 	return feared

@@ -237,13 +237,13 @@ func (s *search) atKnots(events []*event) {
 
 // knotFears takes what Patch.fears gives, and returns the same for the lists of contingencies that split a knot.
 // No bound rules those out in a region that has a knot at the far end of one of the patch's ties.
-func (p *Patch) knotFears(feared []float64) []float64 {
+func (p *Patch) knotFears(feared []dread) []dread {
 	s := p.skeleton
 	feared = slices.Clone(feared)
 	for i := len(p.sheet); s.knots != nil && i < len(p.branches); i++ {
 		for _, end := range p.branches[i].terms {
 			if s.knots[end.Bus] != nil {
-				feared[s.owner(end.Bus)] = math.Inf(1)
+				feared[s.owner(end.Bus)] = boundless
 			}
 		}
 	}

@@ -31,6 +31,7 @@ type lattice struct {
 	flowsMW      map[int]float64 // local ones, likewise
 	keepsRatings bool
 	tight        bool // every branch is just over after its worst contingency
+	sided        bool // every region has sides, however few its ports
 	known        map[int]*studied
 	readers      [regionCount]contingency.Reader
 	// These count the bytes of the dockets, whole and as they are sent.
@@ -46,20 +47,26 @@ type studied struct {
 const latticeSide, blockSide, regionCount = 15, 3, 25
 
 func newLattice(seed uint64) *lattice {
+	return newLatticeOf(seed, latticeSide, latticeSide, func(row, column int) int {
+		return 1 + row/blockSide*(latticeSide/blockSide) + column/blockSide
+	})
+}
+
+func newLatticeOf(seed uint64, rows, columns int, regionAt func(row, column int) int) *lattice {
 	g := &lattice{Rand: rand.New(rand.NewPCG(seed, 67)), regionOf: map[int]int{}, known: map[int]*studied{}}
 	g.BaseMVA, g.ratesMW, g.flowsMW = 100, map[int]float64{}, map[int]float64{}
-	for at := range latticeSide * latticeSide {
-		row, column := at/latticeSide, at%latticeSide
-		bus := g.addBus(1 + row/blockSide*(latticeSide/blockSide) + column/blockSide)
+	for at := range rows * columns {
+		row, column := at/columns, at%columns
+		bus := g.addBus(regionAt(row, column))
 		if column > 0 {
 			g.join(seed, bus-1, bus)
 		}
 		if row > 0 && (column == 0 || g.IntN(3) > 0) {
-			g.join(seed, bus-latticeSide, bus)
+			g.join(seed, bus-columns, bus)
 		}
 	}
 	for i := 0; seed&2 != 0 && i < 25; i++ {
-		g.detail(1 + g.IntN(latticeSide*latticeSide))
+		g.detail(1 + g.IntN(rows*columns))
 	}
 	for range 90 {
 		at := 1 + g.IntN(len(g.Buses))
@@ -326,6 +333,9 @@ func (g *lattice) play(t *testing.T, kept *contingency.Screener) (over, shown in
 	var dockets [][]byte
 	for _, c := range []*contingency.Screener{kept, new(contingency.Screener)} {
 		f := s.flowIn(t, c, g.under)
+		if g.sided {
+			c.Skeleton().GiveSides()
+		}
 		if over, err = g.checkFindings(f.Screen(), worstMW); err != nil {
 			return 0, 0, err
 		}

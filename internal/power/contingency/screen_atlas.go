@@ -64,7 +64,7 @@ func (p *watched) blank(screener *Screener) *watched {
 	q := &watched{screener: screener, lengths: p.lengths, tables: p.tables}
 	q.Patch = &Patch{skeleton: p.skeleton, regionIndex: p.regionIndex, sheet: p.sheet, under: p.under, losesGens: p.losesGens,
 		branches: p.branches, known: p.known, aide: q}
-	q.begun = sync.OnceValue(q.beginHashes)
+	q.begun, q.sides = sync.OnceValue(q.beginHashes), sync.OnceValue(q.sidesOfLines)
 	q.watches = make([]watch, len(p.watches))
 	for i := range q.watches {
 		q.watches[i] = watch{tails: p.watches[i].tails, quietMW: math.Inf(1)}

@@ -3,7 +3,9 @@ package contingency
 import (
 	"cmp"
 	"errors"
+	"hash"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
@@ -64,14 +66,19 @@ func (f *Flow) Briefs(grades [][]Grade, priced [][]Priced) ([]*Brief, error) {
 		pricedIn := map[int][]int{}
 		for _, outage := range outages {
 			j := f.c.places[outage].regionIndex
-			pricedIn[j], feared[j] = append(pricedIn[j], outage), max(feared[j], math.SmallestNonzeroFloat32)
+			pricedIn[j] = append(pricedIn[j], outage)
+			feared[j].addOther(math.SmallestNonzeroFloat32)
 		}
 		for j, l := range lists {
-			if feared[j] == 0 {
+			if feared[j].fear == 0 {
 				continue
 			}
-			if n := l.needed(feared[j], pricedIn[j]); n > 0 && j != i {
-				b.Excerpts = append(b.Excerpts, Excerpt{Index: j, Outages: l.outages[:n:n], Rest: l.tails[n], Path: tree.Path(j)})
+			if n := l.needed(feared[j].fear, pricedIn[j]); n > 0 && j != i {
+				e := Excerpt{Index: j, Outages: l.outages[:n:n], Rest: l.tails[n], Path: tree.Path(j)}
+				if patches[i].weighsSidesOf(j) {
+					e.fold(l, patches[j].begun(), patches[i].sifter(feared[j], j, branchesOnly, foldingMargin), pricedIn[j])
+				}
+				b.Excerpts = append(b.Excerpts, e)
 			}
 		}
 		briefs[i] = b
@@ -85,6 +92,16 @@ func (f *Flow) briefedRoomMW(p *watched, i int, flows [][]carried) float64 {
 		return f.give.roomMW(p.branches[i].id, rateMW, flows[p.regionIndex][i]) / (issuedMargin * issuedMargin)
 	}
 	return math.Inf(1)
+}
+
+// fold does so with each outage that a sifter clears, and that its reader does not price. It takes the excerpt's list, and the hashes of that region's lines.
+func (e *Excerpt) fold(l *list, begun []hash.Cloner, s *sifter, priced []int) {
+	e.Outages, e.cutFrom = slices.Clone(e.Outages), l
+	for at := range e.Outages {
+		if o := &e.Outages[at]; s.clears(o.Grade, o.Sides) && !slices.Contains(priced, o.Branch) {
+			*o = Outage{Grade: o.Grade, Sides: o.Sides, Folded: true, Digest: o.digest(begun[l.indices[at]])}
+		}
+	}
 }
 
 // needed is how long a start of a region's list has all that another fears, and all that it prices.

@@ -79,7 +79,7 @@ func (w *filing) commitLists() {
 	spread(len(w.lists), func(i int) {
 		list := w.lists[i]
 		slices.SortFunc(list, strongestFirst)
-		w.tails[i] = tailsOfNamed(list)
+		w.tails[i] = tailsOfNamed(list, i%len(w.shared))
 		leaves[i], tops[i] = w.tails[i][0].leaf(), w.tails[i][0].Grade
 		if at := slices.IndexFunc(list, func(c *filed) bool { return c.grade != unbounded }); at >= 0 {
 			w.boundsMW[i] = topOf(boundMW(list[at].grade))
@@ -114,7 +114,7 @@ type selection struct {
 }
 
 // docketFor returns nil if w is. feared is as Patch.fears gives it.
-func (w *filing) docketFor(to *watched, v *View, give Give, feared []float64, priced []Priced) *Docket {
+func (w *filing) docketFor(to *watched, v *View, give Give, feared []dread, priced []Priced) *Docket {
 	if w == nil {
 		return nil
 	}
@@ -123,16 +123,13 @@ func (w *filing) docketFor(to *watched, v *View, give Give, feared []float64, pr
 	fleet := to.screener.named.solved
 	ofUnits := own.unitFears(v, own.flows, give, fleet, w.boundsMW[listOf(producers, 0, regions):], issuedMargin)
 	feared = slices.Concat(feared, to.knotFears(feared), ofUnits)
-	for list, fear := range feared {
+	for list, d := range feared {
 		if list%regions == to.regionIndex {
 			s.lengths[list] = 0
 			continue
 		}
-		for at, c := range w.lists[list] {
-			if ruledOut(c.grade, fear) {
-				break
-			}
-			s.show(list, at)
+		if len(w.lists[list]) > 0 && !ruledOut(w.lists[list][0].grade, d.fear) {
+			s.showFeared(list, to.sifter(d, list%regions, kind(list/regions), foldingMargin))
 		}
 	}
 	for _, p := range priced {
@@ -142,6 +139,20 @@ func (w *filing) docketFor(to *watched, v *View, give Give, feared []float64, pr
 		s.showOneOf(k, regions)
 	}
 	return s.docket(to.Patch)
+}
+
+// showFeared adds the start of a list that the reader's fear does not rule out. It folds the entries that a sifter clears.
+func (s *selection) showFeared(list int, sifter *sifter) {
+	for at, c := range s.lists[list] {
+		if ruledOut(c.grade, sifter.fear) {
+			return
+		}
+		if sifter.clears(c.grade, c.sides[sifter.regionIndex]) {
+			s.lengths[list] = at + 1
+		} else {
+			s.show(list, at)
+		}
+	}
 }
 
 // show adds an entry of a list. The region works out for itself any in which it has a part.
@@ -193,6 +204,7 @@ func (s *selection) docket(to *Patch) *Docket {
 			if s.shown[c.number] {
 				e = Entry{Number: c.number, Grade: c.grade, Parts: c.carrying, filed: c}
 			}
+			e.Sides = c.sides[list%len(s.shared)]
 			delete(s.shown, c.number) // its parts go only once
 			start.Entries = append(start.Entries, e)
 		}

@@ -31,13 +31,13 @@ func NewStock(own *Brief) *Stock {
 	return s
 }
 
-// Lengths are ascending by index. s may be nil.
+// Lengths are ascending by index. They end at a folded outage, which may matter to another region. s may be nil.
 func (s *Stock) Lengths() (lengths []Length) {
 	if s == nil {
 		return nil
 	}
 	for _, index := range slices.Sorted(maps.Keys(s.starts)) {
-		lengths = append(lengths, Length{index, len(s.starts[index].Outages)})
+		lengths = append(lengths, Length{index, s.starts[index].unfolded()})
 	}
 	return lengths
 }
@@ -115,7 +115,7 @@ func (s *Stock) complete(e *Excerpt, entries int) bool {
 	if !s.own.opens(e.Index, e.hash(), e.Path) {
 		return false
 	}
-	if len(e.Outages) >= len(held.Outages) {
+	if e.unfolded() >= held.unfolded() {
 		s.starts[e.Index] = *e
 	}
 	return true

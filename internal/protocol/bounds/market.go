@@ -47,7 +47,7 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Fleet]():       {"Without": {named}, "IslandsMW": {islands}, "Shown": {agents}},
 	reflect.TypeFor[contingency.FleetAngles](): {"Index": {agents}, "Coarse Fine": {buses}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Start]():       {"List": {namedLists}, "Entries": {named}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[contingency.Entry]():       {"Number": {named}, "Grade": {atMost(math.MaxUint8)}, "Parts": {lostTogether}},
+	reflect.TypeFor[contingency.Entry]():       {"Number": {named}, "Grade": {atMost(math.MaxUint8)}, "Sides": {atMost(contingency.MaxSides)}, "Parts": {lostTogether}},
 	reflect.TypeFor[contingency.Shared]():      {"Number": {named}, "Others": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Part]():        {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}, "Known": {atMost(contingency.MaxKnownRegions)}},
 	reflect.TypeFor[contingency.Member]():      {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}, "FineCouplings": {lostTogether}, "FineTerms": {terms}},
