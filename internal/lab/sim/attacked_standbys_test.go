@@ -127,26 +127,74 @@ func TestASpeakerThatKeepsCrashingLosesTheRole(t *testing.T) {
 }
 
 func TestASpeakerWhoseClockIsBehindLosesTheRole(t *testing.T) {
-	longtest.Medium(t)
-	if openbug.Expect(t, "interval 2 does not cover every region") {
-		return
+	t.Parallel()
+	for _, f := range []Fault{
+		{At: beforeTheSecond, What: ClockJump(-30 * time.Second)},
+		{At: Moment{Interval: 2, Message: "Update"}, What: ClockJump(-10 * time.Minute)},
+	} {
+		s := paired(1, 4)
+		f.Whom = Speakers(0)
+		s.Faults = []Fault{f}
+		play(t, s, coversAllWithin(5*time.Second), movesAtMost(1))
 	}
+}
+
+// Two copies often share a source of time. The follower may heed a plea before it is told the time itself.
+func TestTwoClocksThatAreBehindDoNotPassTheRoleToAndFro(t *testing.T) {
+	t.Parallel()
 	s := paired(1, 4)
-	s.Faults = []Fault{{At: beforeTheSecond, Whom: Speakers(0), What: ClockJump(-30 * time.Second)}}
-	play(t, s, coversAllWithin(10*time.Second))
+	s.Faults, s.Owed = []Fault{{At: beforeTheSecond, Whom: bothCopies(0), What: ClockJump(-30 * time.Second)}}, false
+	play(t, s, movesAtMost(1))
+}
+
+func TestAReplicaThatTellsALaterTimeMovesNothing(t *testing.T) {
+	t.Parallel()
+	s := paired(1, 4)
+	ahead := treachery("tells a later time", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			if p.Message == nil || p.To.Role != pool.AgentRole {
+				return []packet{p}
+			}
+			lie := &message.StatusToAgent{ClockMs: epoch.Add(t.w.now + time.Hour).UnixMilli()}
+			return []packet{p, {From: p.From, To: p.To, Message: lie}}
+		}
+	})
+	s.Faults = []Fault{{At: beforeTheSecond, Whom: Witness, What: ahead}}
+	play(t, s, coversAllWithin(2*time.Second), movesAtMost(0))
 }
 
 func TestStandbysCostNoIntervalWhileTheReplicasSyncsTakeSeconds(t *testing.T) {
 	longtest.Medium(t)
+	t.Parallel()
 	needsBids(t)
-	if openbug.Expect(t, "is refused: no dispatch was attested in time") {
-		return
-	}
-	for seed := range uint64(12) {
+	campaign(t, 12, func(seed uint64) Scenario {
 		s := pairedAndSlow(AllReplicas, 3500*time.Millisecond, 4)
 		s.Seed = seed + 1
-		play(t, s, allSaved)
+		return s
+	}, allSaved)
+}
+
+// Two standbys are as many as consent takes in a pool of four. Without them, it would go on while a region is away. This is R42.
+func TestStandbysThatNeverStartCostThePoolNothing(t *testing.T) {
+	longtest.Medium(t)
+	t.Parallel()
+	if openbug.Expect(t, "interval 4 is (unknown|refused)") {
+		return
 	}
+	s := paired(1, 4)
+	s.Standbys = []int{}
+	p := startJudged(t, s)
+	p.enrolStandbys(p.agents[:2]...)
+	for _, n := range p.standbys {
+		p.trouble(n)
+		p.stop(n, true)
+	}
+	p.announce(p.pool)
+	p.savesTheNext(2, p.replicas[0])
+	away := p.agents[3]
+	p.trouble(away)
+	p.stop(away, true)
+	p.savesTheNext(1, p.replicas[0], away.party.ID)
 }
 
 // withStandbys gives a drawn pool some, and aims about half of the faults of each agent at its standby.

@@ -42,10 +42,3 @@ func TestReplicasWithSlowDisksMoveNothing(t *testing.T) {
 	t.Parallel()
 	play(t, pairedAndSlow(AllReplicas, time.Second, 4), coversAllWithin(30*time.Second), movesAtMost(0))
 }
-
-func TestReplicasWhoseSyncsTakeSecondsSaveTheIntervalsOfAPoolWithStandbys(t *testing.T) {
-	longtest.Medium(t)
-	t.Parallel()
-	needsBids(t)
-	play(t, pairedAndSlow(AllReplicas, 3500*time.Millisecond, 4), allSaved)
-}

@@ -82,3 +82,7 @@ func (a *Agent) awaitsRecord() bool {
 	}
 	return !a.isRecorded() || !v.writer.Confirmed().Includes(v.record.write.Stamp)
 }
+
+// recordIsUnderWay reports whether later changes must wait. A replica answers only for the newest write that it has been offered,
+// so if those came faster than it syncs, it would never answer for the record.
+func (a *Agent) recordIsUnderWay() bool { return a.awaitsRecord() && a.isRecorded() }

@@ -91,3 +91,28 @@ func TestAnOutlookAwaitsNoRecord(t *testing.T) {
 		t.Error("it would wait for a vault that it never writes")
 	}
 }
+
+// oneChange is a book with a request that has yet to be written.
+type oneChange struct{}
+
+func (oneChange) Restore(map[string][]byte) {}
+func (oneChange) Confirm(uint64)            {}
+
+func (oneChange) Unwritten() ([]vault.Change, uint64) {
+	return []vault.Change{{Key: "plan", Value: []byte("1")}}, 1
+}
+
+func TestALaterChangeIsWrittenOnlyOnceTheRecordIsConfirmed(t *testing.T) {
+	b := closedWithStandby(t)
+	b.send(1, b.final())
+	b.cfg.Book = oneChange{}
+	stored := &vault.Receipt{Holds: b.vault.record.write}
+	b.send(1, stored)
+	if b.writeBook(); b.vault.written != 0 {
+		t.Fatal("it gives the replicas a newer write to answer for")
+	}
+	b.send(2, stored)
+	if b.writeBook(); b.vault.written != 1 {
+		t.Error("the change is never written")
+	}
+}

@@ -21,8 +21,8 @@ type speaking struct {
 	silences [pool.MaxReplicas + 1]silence
 	plea     message.Plea  // the newest that has been verified
 	ordered  bool          // see TakeOver
-	fedIn    uint64        // the last interval in which it seemed to have a feed as it claimed
-	failedIn uint64        // the last interval in which it seemed to have a feed and links, and yet had to plead
+	fitIn    uint64        // the last interval in which it seemed fit as it claimed
+	failedIn uint64        // the last interval in which it seemed fit and had links, and yet had to plead
 	heardAt  time.Duration // when any replica last sent anything
 	freeAt   time.Time     // when its last long step, sync or interval ended
 	plead    timer.Timer
@@ -80,7 +80,7 @@ func (a *Agent) mayClaim() (why string, may bool) {
 		return "it was told to", true
 	}
 	pleads := s.plea.Run != 0 && s.plea.Run == a.vault.writer.Newest() && s.plea.Covers(a.inbox.number)
-	return "the speaker cannot bid", pleads && a.isFed() && s.failedIn != a.inbox.number
+	return "the speaker cannot bid", pleads && a.isFit() && s.failedIn != a.inbox.number
 }
 
 func (a *Agent) speakerIsSilent() bool {
@@ -99,7 +99,17 @@ func (a *Agent) isBetweenIntervals() bool {
 	return a.signer.Rejoined() && !due && a.inbox.lastShown.IsZero() && a.inbox.lock == nil
 }
 
-func (a *Agent) isFed() bool { return a.cfg.Fed == nil || a.cfg.Fed(a.inbox.number) }
+// isFit reports whether the copy has a feed, and a clock by which it would open the interval in time.
+// Two copies that share a wrong source of time are both unfit, so the role stays where it is.
+func (a *Agent) isFit() bool {
+	isFed := a.cfg.Fed == nil || a.cfg.Fed(a.inbox.number)
+	return isFed && !a.clockIsBehind()
+}
+
+// clockIsBehind goes by a majority of the replicas, so no liar decides it. A message that is late only makes the gap seem smaller.
+func (a *Agent) clockIsBehind() bool {
+	return a.ReplicasTime().Sub(a.clock.Wall) >= limits.TimingOf(a.pool.Current()).Takeover()
+}
 
 // followVault keeps a follower's disk level with the vault, when no round waits for it.
 func (a *Agent) followVault() {
@@ -119,8 +129,8 @@ func (a *Agent) claim() {
 	}
 	a.vault.writer.Claim(a.clock.Wall)
 	if a.isPaired() {
-		if a.isFed() {
-			a.speaking.fedIn = a.inbox.number
+		if a.isFit() {
+			a.speaking.fitIn = a.inbox.number
 		}
 		a.event(machine.Event{Kind: machine.Claimed, Interval: a.inbox.number, Detail: why})
 	}
@@ -134,8 +144,8 @@ func (a *Agent) plead() {
 		return
 	}
 	hears := a.clock.Since(s.heardAt) < limits.TimingOf(a.pool.Current()).Takeover()
-	seemedFed := s.fedIn == a.inbox.number || a.isFed() // a follower cannot tell that its files lack the interval
-	if hears && seemedFed {
+	seemedFit := s.fitIn == a.inbox.number || a.isFit() // a follower cannot tell that its files lack the interval
+	if hears && seemedFit {
 		s.failedIn = a.inbox.number
 	}
 	a.line.broadcast(a.signer.Plead(a.vault.writer.Run(), a.inbox.number))
@@ -143,8 +153,11 @@ func (a *Agent) plead() {
 
 // noteGap is for each reading of the clock.
 func (s *speaking) noteGap(last, now time.Time) {
-	if now.Sub(last) > 2*limits.Retry {
+	switch gap := now.Sub(last); {
+	case gap > 2*limits.Retry:
 		s.freeAt = now
+	case gap < 0: // the clock has been put back, which must not keep the speaker from pleading
+		s.freeAt = s.freeAt.Add(gap)
 	}
 }
 
@@ -160,7 +173,7 @@ func (a *Agent) Succeeds() bool {
 }
 
 // cannotBid reports whether the speaker reaches too few replicas to confirm a write, hears none in an open
-// interval, or has not opened one that is due.
+// interval, has a clock that is behind, or has not opened an interval that is due.
 func (a *Agent) cannotBid() bool {
 	roster := a.pool.Current()
 	wait := limits.TimingOf(roster).Takeover()
@@ -176,6 +189,9 @@ func (a *Agent) cannotBid() bool {
 	}
 	if !a.vault.writing || roster.Settings.OnDemand() {
 		return false
+	}
+	if a.clockIsBehind() {
+		return true
 	}
 	age := a.clock.Wall.Sub(roster.Settings.Opening(a.inbox.number))
 	return wait <= age && age < roster.Settings.Deadline() && a.clock.Since(a.vault.heldSince) >= wait

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -176,5 +177,17 @@ func TestAFollowerThatHasSinceClaimedVotesForNoOutline(t *testing.T) {
 	}
 	if b.vouch(&final.Header); b.signs() {
 		t.Error("as the speaker, it votes for a dispatch that it has not sealed")
+	}
+}
+
+func TestAFollowerHeedsNoPleaWhileMostReplicasFindItsOwnClockBehind(t *testing.T) {
+	for told, heeded := range map[int]bool{1: true, 2: false} {
+		b, claim := following(t)
+		for replica := 1; replica <= told; replica++ {
+			b.send(replica, &message.StatusToAgent{ClockMs: b.now.Add(time.Minute).UnixMilli()})
+		}
+		if b.claims(3, b.pleas(claim)(7, 1, b.self)) != heeded {
+			t.Errorf("once %d replicas have told it the time, heeded should be %t", told, heeded)
+		}
 	}
 }

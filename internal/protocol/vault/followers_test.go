@@ -3,7 +3,6 @@ package vault
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -30,11 +29,8 @@ func TestAFollowerAddsNothingToTheSpeakersRun(t *testing.T) {
 	}
 }
 
-// The keeper's output may have to wait for seconds, while a replica keeps its disk for the rounds. This is R40.
+// The keeper's output may have to wait for seconds, while a replica keeps its disk for the rounds.
 func TestAFollowersFloodOfOffersDrawsOneReceipt(t *testing.T) {
-	if openbug.Expect(t, `it is sent \d{3}`) {
-		return
-	}
 	s := newStage(t, 3, 4)
 	s.put("plan", []byte("1"))
 	r, follower := s.replicas[0], pool.Standby(1)
