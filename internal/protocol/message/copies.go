@@ -45,7 +45,7 @@ type Plea struct {
 }
 
 // Busy is a speaker's word that it runs, though a long step, a sync or a large message keeps it from saying more.
-// Its node sends that from beside the loop.
+// Its node sends that from beside the loop. A replica says it to its peers too, with no run.
 type Busy struct{ Run uint64 }
 
 // Covers reports whether the plea still counts while an interval is open. A speaker that hears nothing misses an outcome too.
