@@ -8,6 +8,7 @@ import (
 
 // worst collects a line's worst outages. Twin circuits, and lines in series, are equally bad but for
 // their relaxations, and the tightest stands for them. But no pair that is as good as exactly full is left out.
+// Nor are the first twins that the next interval's relaxations could make the tightest, since each would cost it a round.
 type worst struct {
 	give    Give
 	line    int
@@ -16,6 +17,9 @@ type worst struct {
 	list    []candidate // descending by needMW
 	fullMW  float64     // the needMW of a pair that is exactly full
 }
+
+// redrawnMW is the part of a relaxation that each interval draws afresh: see model.Sum.RelaxationMW.
+const redrawnMW = 1.25e-6
 
 type candidate struct {
 	Name
@@ -64,12 +68,14 @@ func (w *worst) note(outage int, factor, flowMW float64) {
 	}
 	at, _ := slices.BinarySearchFunc(w.list, c, func(a, b candidate) int { return cmp.Compare(b.needMW, a.needMW) })
 	w.list = slices.Insert(w.list, at, c)
-	kept, lastMW, unlike := w.list[:0], math.Inf(1), 0
+	kept, lastMW, unlike, rivals := w.list[:0], math.Inf(1), 0, 0
 	for _, c := range w.list {
 		if unlike < w.most && math.Abs(c.flowMW-lastMW) >= twinMW {
 			kept, lastMW, unlike = append(kept, c), c.flowMW, unlike+1
 		} else if within(CloseMW, c.needMW-w.fullMW) {
 			kept = append(kept, c)
+		} else if rivals < usualPerLine/2 && kept[0].needMW-c.needMW < redrawnMW {
+			kept, rivals = append(kept, c), rivals+1
 		}
 	}
 	w.list = kept
