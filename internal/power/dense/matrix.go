@@ -44,17 +44,40 @@ func AddProducts(sum, a, b Matrix, count, width int) {
 
 // AddUpperProducts is AddProducts for the upper half of a square of some size, on several cores. It also
 // changes cells that are near the diagonal, and those up to the Padded size. All three need room for that.
+// It skips the tiles of a that are all zeros.
 func AddUpperProducts(sum, a, b Matrix, count, size int) {
 	const depth, productsPerNs = 128, 30 // so many rows of a strip of b stay in the first cache
 	strips := Padded(size) / CombineWidth
+	used := make([][]int, (count+depth-1)/depth)
+	InRuns(len(used), size, func(from, to int) {
+		for n := from; n < to; n++ {
+			used[n] = a.From(n*depth, 0).usedTiles(min(depth, count-n*depth), size)
+		}
+	})
 	InRuns(strips, count*size*CombineWidth/2/productsPerNs, func(from, to int) {
 		for k := 0; k < count; k += depth {
 			for strip := from; strip < to; strip++ {
 				j := (strips - 1 - strip) * CombineWidth // the longest first
-				for i := 0; i < min(size, j+CombineWidth); i += TileRows {
+				for _, i := range used[k/depth] {
+					if i >= j+CombineWidth {
+						break
+					}
 					AddProducts(sum.From(i, j), a.From(k, i), b.From(k, j), min(depth, count-k), CombineWidth)
 				}
 			}
 		}
 	})
+}
+
+// usedTiles returns the first column of each run of TileRows, up to a width, that has anything but zeros in so many rows.
+func (m Matrix) usedTiles(rows, width int) (columns []int) {
+	for i := 0; i < width; i += TileRows {
+		for k := range rows {
+			if [TileRows]float64(m.Row(k, i, i+TileRows)) != [TileRows]float64{} {
+				columns = append(columns, i)
+				break
+			}
+		}
+	}
+	return columns
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 )
 
@@ -14,6 +13,9 @@ type cholesky struct {
 	dense.Matrix
 	size    int
 	scratch []float64 // four rows
+
+	pending []amendment // which U has yet to take in: see amendment.go
+	sums    []float64   // scratch, with a row for each of some lists
 }
 
 // reserve makes room for a matrix of some size.
@@ -34,7 +36,7 @@ func (c *cholesky) pivot(i int) float64 { return c.Cells[i*(c.Stride+1)] }
 
 // blank starts afresh with a matrix of zeros, whose upper half the caller fills before it calls decompose.
 func (c *cholesky) blank(size int) dense.Matrix {
-	c.size = 0
+	c.size, c.pending = 0, c.pending[:0]
 	c.reserve(size)
 	c.size = size
 	clearCells(c.Cells[:dense.Padded(size)*c.Stride])
@@ -98,39 +100,59 @@ func (c *cholesky) decomposeRows(first, end int, leasts []float64) (sound bool) 
 // A large factor is beyond one core's cache. So its solves go by bands of rows, and the cores share all of a band but its triangle.
 const bandRows, cellsPerNs = 256, 8
 
-// forward solves U'y = x in place.
-func (c *cholesky) forward(x []float64) {
+// forward solves U'y = x in place, for each of some lists. It reads U from memory once for them all.
+func (c *cholesky) forward(lists ...[]float64) {
 	const width = dense.CombineWidth
-	first := 0 // often only the newest row is away from its bound
-	for first < c.size && x[first] == 0 {
-		first++
+	first := c.size // often only the newest row is away from its bound
+	for _, x := range lists {
+		if i := slices.IndexFunc(x[:first], func(v float64) bool { return v != 0 }); i >= 0 {
+			first = i
+		}
 	}
-	sums := c.scratchRow(0)[:dense.Padded(c.size)]
-	clear(sums)
+	padded, sums := dense.Padded(c.size), c.zeroRows(len(lists))
 	for band := first / width * width; band < c.size; {
 		end := c.bandEnd(band)
-		for top := band; top < end; top += width {
-			bottom := min(top+width, c.size)
-			for i := top; i < bottom; i++ {
-				row, later := c.Row(i, i, bottom), sums[i:bottom]
-				y := (x[i] - later[0]) / row[0]
-				for j := 1; j < len(row); j++ {
-					later[j] += y * row[j]
-				}
-				x[i] = y
+		dense.InRuns(len(lists), 1+(end-band)*(end-band)/cellsPerNs, func(from, to int) {
+			for k := from; k < to; k++ {
+				c.forwardInBand(lists[k], sums.Row(k, 0, padded), band, end)
 			}
-			if bottom < end {
-				dense.Combine(sums[bottom:dense.Padded(end)], x[top:bottom], c.From(top, bottom).Cells, c.Stride)
-			}
-		}
-		dense.InRuns((len(sums)-end)/width, bandRows*width/cellsPerNs, func(from, to int) {
+		})
+		dense.InRuns((padded-end)/width, len(lists)*bandRows*width/cellsPerNs, func(from, to int) {
 			from, to = end+from*width, end+to*width
 			for top := band; top < end && from < to; top += width {
-				dense.Combine(sums[from:to], x[top:top+width], c.From(top, from).Cells, c.Stride)
+				for k, x := range lists {
+					dense.Combine(sums.Row(k, from, to), x[top:top+width], c.From(top, from).Cells, c.Stride)
+				}
 			}
 		})
 		band = end
 	}
+}
+
+// forwardInBand solves a band's triangle. sums has what the earlier rows add to each equation.
+func (c *cholesky) forwardInBand(x, sums []float64, band, end int) {
+	for top := band; top < end; top += dense.CombineWidth {
+		bottom := min(top+dense.CombineWidth, c.size)
+		for i := top; i < bottom; i++ {
+			row, later := c.Row(i, i, bottom), sums[i:bottom]
+			y := (x[i] - later[0]) / row[0]
+			for j := 1; j < len(row); j++ {
+				later[j] += y * row[j]
+			}
+			x[i] = y
+		}
+		if bottom < end {
+			dense.Combine(sums[bottom:dense.Padded(end)], x[top:bottom], c.From(top, bottom).Cells, c.Stride)
+		}
+	}
+}
+
+// zeroRows returns so many. The next call reuses the memory.
+func (c *cholesky) zeroRows(count int) dense.Matrix {
+	stride := dense.StrideFor(c.size)
+	c.sums = resized(c.sums, count*stride)
+	clear(c.sums)
+	return dense.Matrix{Cells: c.sums, Stride: stride}
 }
 
 // bandEnd gives the last band all that is too short for two.
@@ -141,9 +163,15 @@ func (c *cholesky) bandEnd(band int) int {
 	return band + bandRows
 }
 
-// solve solves U'U y = x in place.
+// solve divides x by the matrix, in place.
 func (c *cholesky) solve(x []float64) {
 	c.forward(x)
+	for _, t := range c.pending {
+		t.forward(x)
+	}
+	for _, t := range slices.Backward(c.pending) {
+		t.backward(x)
+	}
 	c.backward(x, 0)
 }
 
@@ -177,6 +205,7 @@ func (c *cholesky) backward(x []float64, band int) {
 
 // grow appends a row of the matrix, which it uses up. The squared pivot is known to be at least floor, however rounding falls.
 func (c *cholesky) grow(row []float64, floor float64) {
+	c.takeIn()
 	n := c.size
 	c.reserve(n + 1)
 	c.forward(row)
@@ -189,6 +218,7 @@ func (c *cholesky) grow(row []float64, floor float64) {
 
 // shrink removes row and column k. Rotations fold that row of U into those below it.
 func (c *cholesky) shrink(k int) {
+	c.takeIn()
 	n, gone := c.size, c.scratchRow(0)
 	copy(gone[k:], c.Row(k, k, n))
 	dense.InRuns(k, 1+(n-k)/2, func(from, to int) {
@@ -205,44 +235,4 @@ func (c *cholesky) shrink(k int) {
 		row[0] = length
 	}
 	c.size--
-}
-
-// amend turns the factor of M into that of M + weight v v', and uses up v. It changes nothing and
-// returns false if rounding leaves that matrix indefinite. The new factor is U times
-// a triangular matrix that two vectors describe (Gill, Golub, Murray and Saunders, 1974).
-func (c *cholesky) amend(v []float64, weight float64) bool {
-	if c.size == 0 {
-		return true
-	}
-	c.forward(v)
-	// t[j] is 1/weight plus the squares of v's first j entries. It is summed in the
-	// order in which nothing cancels.
-	t := c.scratch[c.Stride:][:len(v)+1]
-	if weight > 0 {
-		t[0] = 1 / weight
-		for j, x := range v {
-			t[j+1] = t[j] + x*x
-		}
-	} else {
-		t[len(v)] = 1/weight + dense.Dot(v, v)
-		if !(t[len(v)] < 0) {
-			return false
-		}
-		for j, x := range slices.Backward(v) {
-			t[j] = t[j+1] - x*x
-		}
-	}
-	below := c.scratchRow(0)
-	clear(below)
-	// Each strip of columns goes by itself. They are wider on the left, so that all have as many cells.
-	strips := min(1+c.size*c.size/(8*bandRows*bandRows), parallel.MostHands)
-	edge := func(strip int) int { return int(float64(c.size) * math.Sqrt(float64(strip)/float64(strips))) }
-	parallel.Share(strips, strips, false, func(strip int) {
-		from, to := edge(strip), edge(strip+1)
-		for j, x := range slices.Backward(v[:to]) {
-			scale := math.Sqrt(t[j+1] / t[j])
-			dense.Blend(c.Row(j, max(j, from), to), below[max(j, from):], scale, x*scale/t[j+1], x, 1)
-		}
-	})
-	return true
 }

@@ -82,6 +82,12 @@ func TestALargeFactorSolvesWithTheSameBitsOnAnyNumberOfCores(t *testing.T) {
 	for i := range want {
 		extra[i], want[i] = random.NormFloat64(), random.NormFloat64()
 	}
+	copies := func(count int) (lists [][]float64) {
+		for range count {
+			lists = append(lists, slices.Clone(extra))
+		}
+		return lists
+	}
 	solve := func(cores int) []float64 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
 		var factor cholesky
@@ -91,8 +97,12 @@ func TestALargeFactorSolvesWithTheSameBitsOnAnyNumberOfCores(t *testing.T) {
 				upper.Cells[i*upper.Stride+j] = entry(i, j)
 			}
 		}
-		if !factor.decompose(func(float64) float64 { return 1 }) || !factor.amend(slices.Clone(extra), 3) || !factor.amend(slices.Clone(extra), -1) {
+		if !factor.decompose(func(float64) float64 { return 1 }) || !factor.amend(copies(2), []float64{3, -0.5}) {
 			t.Fatal("the matrix is taken for indefinite")
+		}
+		factor.takeIn()
+		if !factor.amend(copies(1), []float64{1}) || !factor.amend(copies(2), []float64{0.5, -2}) || len(factor.pending) != 3 {
+			t.Fatal("three amendments should be pending")
 		}
 		x := slices.Clone(want)
 		factor.solve(x)

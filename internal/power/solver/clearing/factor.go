@@ -40,9 +40,34 @@ func (a *auction) factored() []response {
 }
 
 // addRows activates those that a start brings. The caller must then compute the factor afresh.
+//
+// A third of the limits that bind feed a dead end, at least once their outage has happened. Nothing outside its region moves such
+// a row, but for rounding. Those rows go first and without that rounding, so that most of their products are zeros, and are skipped.
 func (a *auction) addRows(rows []int) {
-	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
+	const rounding = 1e-13
+	factors, isLocal := a.factors.lessKeys(a.problem, rows, a.keys), make([]bool, len(rows))
+	dense.InRuns(len(rows), len(a.problem.Island)/8, func(from, to int) {
+		for i := from; i < to; i++ {
+			isLocal[i] = dense.AllWithin(rounding, factors[i])
+		}
+	})
+	add := func(i int, factors []float64) {
 		a.addRow(rows[i], math.Copysign(1, a.point.Multipliers[rows[i]]), factors)
+	}
+	var locals []int
+	for i := range rows {
+		if isLocal[i] {
+			locals = append(locals, i)
+		}
+	}
+	slices.SortStableFunc(locals, func(i, j int) int { return a.problem.Rows[rows[i]].Input - a.problem.Rows[rows[j]].Input })
+	for _, i := range locals {
+		add(i, a.factors.none(a.problem))
+	}
+	for i := range rows {
+		if !isLocal[i] {
+			add(i, factors[i])
+		}
 	}
 	a.extendWatch(0, 0)
 }
@@ -78,8 +103,9 @@ func (a *auction) refactor(among []*offer) {
 func (a *auction) factorAfresh() {
 	a.sortSlots()
 	a.renewModes()
+	slices.SortFunc(a.listed, func(x, y *offer) int { return x.index - y.index }) // by region, so that zeros lie together
 	n, marginal := len(a.active), a.factored()
-	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)+n) / 24
+	a.problem.Work += factorWork(n, len(marginal))
 	scaled := dense.Matrix{Stride: dense.StrideFor(n)}
 	a.scaled = slices.Grow(a.scaled[:0], len(marginal)*scaled.Stride)
 	scaled.Cells = a.scaled[:len(marginal)*scaled.Stride]
@@ -96,6 +122,10 @@ func (a *auction) factorAfresh() {
 		}
 		a.damping *= 10
 	}
+}
+
+func factorWork(rows, marginal int) int64 {
+	return int64(rows) * int64(rows) * int64(marginal+rows) / 24
 }
 
 // damp sets the damping for the bids' present slopes. The caller must then compute the factor afresh.
@@ -235,11 +265,16 @@ func (a *auction) countMarginal() (n int) {
 // first, since the matrix may be all but singular without them.
 func (a *auction) exchange(joining, leaving []response) bool {
 	a.problem.Work += int64((len(joining) + len(leaving)) * 2 * len(a.active) * len(a.active))
-	for _, o := range joining {
-		a.factor.amend(a.byRow(o.effects), o.slope)
+	changes := slices.Concat(joining, leaving)
+	for k := range leaving {
+		changes[len(joining)+k].slope *= -1
 	}
-	for _, o := range leaving {
-		if !a.factor.amend(a.byRow(o.effects), -o.slope) {
+	for some := range slices.Chunk(changes, amendedAtOnce) {
+		lists, weights := make([][]float64, len(some)), make([]float64, len(some))
+		for k, o := range some {
+			lists[k], weights[k] = slices.Clone(a.byRow(o.effects)), o.slope
+		}
+		if !a.factor.amend(lists, weights) {
 			return false
 		}
 	}

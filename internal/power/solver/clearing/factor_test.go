@@ -126,6 +126,7 @@ func checkFactor(t *testing.T, a *auction) {
 		}
 	}
 	scaled := effectsOn(a.problem, a.active, marginal, roots)
+	a.factor.takeIn()
 	for i := range a.active {
 		for j := range i + 1 {
 			got := 0.0

@@ -40,6 +40,25 @@ func (a *auction) lastMW(input int) []float64 {
 	return lastMW
 }
 
+// newlyWanted counts the offers that the last round did not have, and that its multipliers move. That is known only within an interval.
+func (a *auction) newlyWanted() (count int, known bool) {
+	m, last := a.problem, &a.factors.last
+	if last.takenMW == nil || m.In[0].Interval != last.interval {
+		return 0, false
+	}
+	a.noteTaken()
+	for i := range m.In {
+		if bids := m.In[i].Bids(); bids != nil {
+			for k, mw := range m.Taken(a.point.TakenMW, i)[:len(bids.Offers)] {
+				if k >= len(last.takenMW[m.In[i].Region]) && mw != 0 {
+					count++
+				}
+			}
+		}
+	}
+	return count, true
+}
+
 // recall has the auction's point take that much of the offers that are near enough to their prices. The losses then follow from the flows.
 func (a *auction) recall() {
 	m, takenMW := a.problem, a.point.TakenMW

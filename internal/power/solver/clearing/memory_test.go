@@ -47,6 +47,28 @@ func TestALaterRoundStartsFromWhatTheLastOneTook(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOfferThatTheLastRoundLackedIsNewlyWanted(t *testing.T) {
+	eachClosingPoint(t, 1000, func(m *market.Problem, p *market.Point) {
+		warm, factors := map[market.RowKey]float64{}, NewShiftFactors()
+		for j, multiplier := range p.Multipliers {
+			warm[m.Rows[j].Key] = multiplier
+		}
+		wanted := func() (int, bool) { return newAuction(m.Copy(), warm, factors).newlyWanted() }
+		factors.Remember(m, p)
+		if count, known := wanted(); count != 0 || !known {
+			t.Errorf("the same market again has %d, known %t", count, known)
+		}
+		clear(factors.last.takenMW)
+		if count, _ := wanted(); count == 0 {
+			t.Error("a market whose offers are all new has none")
+		}
+		factors.last.interval++
+		if _, known := wanted(); known {
+			t.Error("it goes by the offers of another interval")
+		}
+	})
+}
+
 func TestAnAbandonedAuctionTakesNoStep(t *testing.T) {
 	eachClosingPoint(t, 1000, func(m *market.Problem, _ *market.Point) {
 		m.Meter.Unwanted = new(atomic.Bool)

@@ -42,10 +42,7 @@ func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 	var plain, stiff []unsolved
 	for k, j := range rows {
 		if sum := m.Rows[j].Sum; sum != nil && len(sum.Rows)+len(sum.Driven) == 0 {
-			if s.zeros == nil {
-				s.zeros = make([]float64, len(m.Island))
-			}
-			values[k] = s.zeros
+			values[k] = s.none(m)
 			continue
 		}
 		f := s.rows[m.Rows[j].Key]
@@ -77,6 +74,14 @@ func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 		}
 	})
 	return values
+}
+
+// none returns the values of a row that no bus moves. The caller must not modify them.
+func (s *ShiftFactors) none(m *market.Problem) []float64 {
+	if s.zeros == nil {
+		s.zeros = make([]float64, len(m.Island))
+	}
+	return s.zeros
 }
 
 // An unsolved row has zeros for its values.

@@ -15,21 +15,37 @@ func (a *auction) approach(limit int64) {
 	ends := func(work int64) bool {
 		return work >= limit-m.Work || a.iterate(m.Work+work, check.ExactMW/20) || a.iterations == 0 || !a.mayWork(limit)
 	}
-	if m.DirectWork < fewSteps*a.stepWork() && a.swamped() { // a try would cost a factor, and get nowhere
+	work := m.DirectWork
+	if dear := work < fewSteps*a.stepWork(); dear && a.littleIsNew() {
+		work = max(work, min(a.detourWork(), (limit-m.Work)/4))
+	} else if dear && a.swamped() { // a try would cost a factor, and get nowhere
 		a.soften(limit, true)
 		return
 	}
 	a.refactor(a.awake)
-	if ends(m.DirectWork) {
+	if ends(work) {
 		return
 	}
 	rows := float64(len(a.active)) / ordinaryRows
-	if size := max(rows*rows, float64(a.surveyWork)/ordinarySurvey+float64(len(a.plants))/doublingPlants); size > 1 && !a.swamped() {
+	if size := max(rows*rows, float64(a.surveyWork)/ordinarySurvey+float64(len(a.plants))/doublingPlants); size > 1 && work == m.DirectWork && !a.swamped() {
 		if ends(min(int64(float64(m.DirectWork)*(size-1)), (limit-m.Work)/4, a.barrierWork())) {
 			return
 		}
 	}
 	a.soften(limit, false)
+}
+
+// littleIsNew reports whether so few offers have come to be wanted since the last round that steps for them cost less than a barrier.
+// Flat ones then put thousands of MW out of place, but those are soon back.
+func (a *auction) littleIsNew() bool {
+	const stepsPerOffer = 6
+	wanted, known := a.newlyWanted()
+	return known && !a.problem.Wide && int64(stepsPerOffer*wanted)*a.stepWork() < a.detourWork()
+}
+
+// detourWork is about what a barrier counts with all that follows it, which is a stage and two fresh factors.
+func (a *auction) detourWork() int64 {
+	return wholeToBarrier*a.barrierWork() + 2*factorWork(len(a.active), len(a.active))
 }
 
 // stepWork is about what one step counts.
