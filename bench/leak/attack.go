@@ -36,7 +36,7 @@ type attacker struct {
 	figures [][]float64  // by generator: all that its slopes have pointed to
 	bands   [][2]float64 // by generator: what its blocks leave possible
 
-	triesZero bool // it guesses $0 wherever the blocks allow that
+	triesZero bool // it guesses $0 wherever the blocks put an offer within a dollar of that
 
 	// The interval in hand.
 	*transcript

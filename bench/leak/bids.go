@@ -23,6 +23,9 @@ func (a *attacker) readBids(round int, report *model.Report) {
 		}
 	}
 	for _, block := range report.Bids.Aggregates {
+		if math.Abs(block.Price) == interior.CheapOffer { // that cell is too wide to improve any guess
+			continue
+		}
 		for _, gen := range a.owners(block, footprints) {
 			// The block is priced at the far side of a cell, which is narrower the nearer it is to the price.
 			width, band := interior.WidestBlur, &a.bands[gen]

@@ -47,13 +47,24 @@ func TestTheDefaultWindowShowsUnderATenthOfIdleOffers(t *testing.T) {
 	}
 }
 
-// This is S11.
 func TestGuessingZeroFindsUnderATenthOfIdleOffers(t *testing.T) {
-	if openbug.Expect(t, `the attack guesses \d+ of \d+ offers`) {
-		return
-	}
-	if found := measure(smallPool(t, 10, pool.Settings{}.Optimiser())); 10*found.WithZero >= found.Held {
+	found := measure(smallPool(t, 10, pool.Settings{}.Optimiser()))
+	if 10*found.WithZero >= found.Held {
 		t.Errorf("the attack guesses %d of %d offers", found.WithZero, found.Held)
+	}
+	if found.Free == 0 || found.FreeTold > 0 {
+		t.Errorf("the reports tell %d of %d offers of $0 from other cheap ones", found.FreeTold, found.Free)
+	}
+}
+
+// The largest regret of a round of sketches is some unit's price less its true offer.
+func TestAnAnswerToASketchStatesNoRegret(t *testing.T) {
+	for _, transcripts := range smallPool(t, 1, pool.Settings{}.Optimiser()) {
+		for _, answer := range transcripts[0].reports[1 : 1+model.ColdSteps] {
+			if answer.Residuals.Price != 2*model.ConvergedPrice {
+				t.Fatalf("region %d states a regret of $%g", transcripts[0].data.ID, answer.Residuals.Price)
+			}
+		}
 	}
 }
 

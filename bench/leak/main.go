@@ -38,7 +38,9 @@ type tally struct {
 	Held      int    `json:"held"`
 	Pinned    int    `json:"pinned"`     // the most that any attack on the reports could be sure of, to a cent
 	Attacked  int    `json:"attacked"`   // that our attack on the reports got right, lucky guesses included
-	WithZero  int    `json:"with_zero"`  // the same, if it guesses $0 wherever that fits
+	WithZero  int    `json:"with_zero"`  // the same, if it guesses $0 wherever an aggregate puts an offer within a dollar of that
+	Free      int    `json:"free"`       // that offer $0, which a blind guess gets right with no report at all
+	FreeTold  int    `json:"free_told"`  // of those, the most that any attack could tell from one of -$5 and from one of $5
 	FromCosts int    `json:"from_costs"` // that our attack on the published costs got right
 	Either    int    `json:"either"`     // that either of our attacks did
 }
@@ -114,6 +116,9 @@ func measure(played [][]transcript) *tally {
 				count(&sum.Pinned, pinned(transcripts, gen, cent))
 				count(&sum.Attacked, a)
 				count(&sum.WithZero, right(transcripts, gen, withZero[gen]))
+				isFree := right(transcripts, gen, guess{mw: transcripts[0].data.Gens[gen].MaxMW, source: fromBlock})
+				count(&sum.Free, isFree)
+				count(&sum.FreeTold, isFree && !replays(transcripts, gen, -5) && !replays(transcripts, gen, 5))
 				count(&sum.FromCosts, b)
 				count(&sum.Either, a || b)
 			}

@@ -29,6 +29,7 @@ type pool struct {
 type member struct {
 	unit    int
 	price   float64
+	rise    float64 // of that price, for each MW
 	injects float64 // at its bus, for each MW: see awardPools
 }
 
@@ -41,10 +42,10 @@ func (r *Region) pools(b *book, offered []bool, prices []float64) (pools []pool)
 		case offered[i], blocked(u, b, i):
 		case u.Resting(b.fromMW[i]): // its price is public, so it can ask for just a little more
 			at := int(u.Kind) + u.Tier()*int(interior.Surplus+1)
-			resting[at] = append(resting[at], member{i, u.C1 + math.Copysign(firstBand, u.C1), 1})
+			resting[at] = append(resting[at], member{i, u.C1 + math.Copysign(firstBand, u.C1), u.Rise, 1})
 		case u.Movable():
-			edge, price := bandOf(u, b.fromMW[i], prices[u.BusIndex])
-			bands[edge] = append(bands[edge], member{i, price, 1})
+			edge, price, rise := bandOf(u, b.fromMW[i], prices[u.BusIndex])
+			bands[edge] = append(bands[edge], member{i, price, rise, 1})
 		}
 	}
 	for _, edge := range slices.Sorted(maps.Keys(bands)) {
@@ -58,18 +59,21 @@ func (r *Region) pools(b *book, offered []bool, prices []float64) (pools []pool)
 	return pools
 }
 
-// bandOf returns the far edge of the band of a unit that is at a limit, and the far side of its cell. The bands
+// bandOf returns the far edge of the band of a unit that is at a limit, the far side of its cell, and the rise that it may show. The bands
 // move with the price, so their edges would close in on an offer over many rounds. They go by that side instead.
-func bandOf(u *interior.Unit, fromMW, price float64) (edge, farSide float64) {
+func bandOf(u *interior.Unit, fromMW, price float64) (edge, farSide, rise float64) {
 	blur := sharpen(u, interior.WidestBlur, price, firstBand)
-	bid := u.Blurred(blur).Bid(fromMW)
+	bid, rise := u.Blurred(blur).Bid(fromMW), u.Rise
+	if blur == interior.WidestBlur && isCheap(u) {
+		blur, bid.Price, rise = 2*interior.CheapOffer, 0, 0
+	}
 	for edge = firstBand; edge <= distanceOf(&bid, price)+blur/2; {
 		edge *= bandRatio
 	}
 	if bid.HighMW == 0 {
-		return -edge, bid.Price - blur/2
+		return -edge, bid.Price - blur/2, rise
 	}
-	return edge, bid.Price + blur/2
+	return edge, bid.Price + blur/2, rise
 }
 
 // sizeMW is how far a pool's units can move, as far as that counts towards their shares.
@@ -89,7 +93,7 @@ func (r *Region) aggregate(p pool, monitored []*monitoredLine) (b model.Bid) {
 		spanMW := interior.SpanMW(u.Gen)
 		b.Price += spanMW / sizeMW * m.price
 		shares[u.BusIndex] += m.injects * spanMW / sizeMW
-		worst = max(worst, p.side*m.price+u.Rise*spanMW)
+		worst = max(worst, p.side*m.price+m.rise*spanMW)
 	}
 	b.Effects = r.Network.Losses().Effects(shares)
 	angles := r.Network.Vector(shares)

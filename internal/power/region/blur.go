@@ -38,3 +38,9 @@ func sharpen(u *interior.Unit, blur, price, enough float64) float64 {
 	}
 	return blur
 }
+
+// Offers crowd at $0, so a cell of $1 that holds that price all but names the offer. Sketches and aggregates therefore have
+// one cell for all the generators' offers that lie wholly within CheapOffer of $0, and they hide how those rise too.
+func isCheap(u *interior.Unit) bool {
+	return u.Kind == interior.Generator && u.Offer(u.MinMW) > -interior.CheapOffer && u.Offer(u.MaxMW) < interior.CheapOffer
+}

@@ -18,7 +18,7 @@ func TestAnAggregateKeepsTheDigitsThatItsDistanceAndThePricesNeed(t *testing.T) 
 	r := &Region{Units: make([]interior.Unit, 1), Bidders: make([]interior.Unit, 1)}
 	for _, shadow := range []float64{100, 2000, 1e9} {
 		for _, distance := range []float64{firstBand, 1, 1000} {
-			s := &state{book: new(book), shadows: []float64{shadow}, pools: []pool{{1, []member{{0, busPrice + distance, 1}}}}}
+			s := &state{book: new(book), shadows: []float64{shadow}, pools: []pool{{1, []member{{price: busPrice + distance, injects: 1}}}}}
 			bids := []model.Bid{{ShiftFactors: slices.Clone(exact)}}
 			r.coarsen(bids, s, []float64{busPrice})
 			squares := 0.0

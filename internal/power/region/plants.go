@@ -194,9 +194,9 @@ func (r *Region) awardPools(b *book, offered []bool, prices []float64) (pools []
 			}
 			u.C1 -= gain
 		}
-		edge, price := bandOf(&u, b.fromMW[i], u.Worth(prices, b.paid)+injects*prices[u.BusIndex])
+		edge, price, rise := bandOf(&u, b.fromMW[i], u.Worth(prices, b.paid)+injects*prices[u.BusIndex])
 		key := band{u.Product(), edge}
-		bands[key] = append(bands[key], member{i, price, injects})
+		bands[key] = append(bands[key], member{i, price, rise, injects})
 	}
 	order := func(a, b band) int { return cmp.Or(a.product-b.product, cmp.Compare(a.edge, b.edge)) }
 	for _, key := range slices.SortedFunc(maps.Keys(bands), order) {

@@ -14,13 +14,8 @@ import (
 //
 // A sketch has reserves, shortages and surpluses only as aggregates, and so shows no generator's rooms.
 
-const (
-	// A curve is halved so many times at most, so that its detail cannot make a sketch large.
-	mostHalvings = 3
-	// A sketch leaves every generator marginal whose cell holds its price, and a marginal one must show its offer.
-	// So only those within so many windows stay there. More would save rounds, and show more offers.
-	unsettledWindows = 8
-)
+// A curve is halved so many times at most, so that its detail cannot make a sketch large.
+const mostHalvings = 3
 
 // A stroke is a straight line that stands for some pieces of one generator's curve.
 type stroke struct {
@@ -76,7 +71,13 @@ func trace(pieces []interior.Unit, halvings int) []interior.Unit {
 }
 
 // cellAt is the middle of a cell that is near a unit's offer at some output. It rounds the offer's rise too, and so hides that.
+// Every cheap offer is drawn as one of $0.
 func cellAt(u *interior.Unit, mw float64) float64 {
+	if isCheap(u) {
+		free := *u
+		free.C1, free.Rise = 0, 0
+		u = &free
+	}
 	return u.Blurred(interior.WidestBlur).C1 + interior.WidestBlur*math.Round(u.Rise*mw/interior.WidestBlur)
 }
 
@@ -99,12 +100,13 @@ func (r *Region) takenOfPieces(b *book, strokesMW []float64) []float64 {
 	return takenMW
 }
 
-// settle moves each unit of a sketch's round to the limit that its true offer calls for, unless that offer is near its price.
+// settle moves each unit of a sketch's round to the limit that its true offer calls for, unless that offer is within its window.
+// A sketch leaves every generator marginal whose cell holds its price, and a marginal one would have to show its offer.
 func (r *Region) settle(supplies []supply, prices []float64) {
 	for i := range r.Units {
 		u := &r.Units[i]
 		price := prices[u.BusIndex]
-		switch window := r.windowOf(u, price, unsettledWindows); {
+		switch window := r.windowOf(u, price, 1); {
 		case u.Kind != interior.Generator || !u.Movable():
 		case price > u.Offer(u.MaxMW)+window:
 			supplies[i].mw, supplies[i].atLimit = u.MaxMW, true

@@ -180,6 +180,9 @@ func Size(units []Unit) float64 {
 // WidestBlur is the width of the cell of prices that hides an offer at first: see region/blur.go.
 const WidestBlur = 1.0 // $/MWh
 
+// CheapOffer is how far the one wide cell about $0 reaches either way: see region/blur.go.
+const CheapOffer = 10.0 // $/MWh
+
 // Blurred returns the unit with its offer curve moved to the middle of its cell. Each
 // generator's cells start elsewhere, so that the errors neither add up nor make ties.
 func (u Unit) Blurred(blur float64) *Unit {
