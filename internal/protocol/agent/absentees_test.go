@@ -262,3 +262,26 @@ func TestAStandInThatIsKeptGivesWayToTheOneThatTheDispatchNames(t *testing.T) {
 		t.Errorf("the agent did not seal: %v", b.events)
 	}
 }
+
+func TestAnAgentSaysWhoseCopyItAwaitsAndWithdrawsOnceThatComes(t *testing.T) {
+	b := secureWithout3(t)
+	b.send(1, b.final())
+	first := sent[dispatch.AuditRequest](b)
+	requests := func() (to []int, all []*dispatch.AuditRequest) {
+		for _, e := range b.Step(b.now).Send {
+			if q, ok := e.Message.(*dispatch.AuditRequest); ok {
+				to, all = append(to, e.To.ID), append(all, q)
+			}
+		}
+		return to, all
+	}
+	b.now = b.now.Add(2 * limits.LongGrace)
+	asked, second := requests()
+	if first.Awaits != 0 || len(second) != 1 || second[0].Awaits != 1 {
+		t.Fatalf("the first request awaits replica %d, and then it sends %v", first.Awaits, second)
+	}
+	b.Receive(b.now, 1, b.run.AuditReply(b.last, first))
+	if told, third := requests(); !slices.Equal(told, asked) || !third[0].Withdrawn {
+		t.Error("the second replica is left to send its copy")
+	}
+}

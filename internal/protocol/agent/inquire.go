@@ -17,11 +17,18 @@ import (
 // A request is what a replica has been asked for, and has until some time to send.
 type request struct {
 	regions []int
+	spares  []int // those of them that it may be keeping back, since another copy is awaited
 	until   time.Duration
 	// dueAt is when the replies so far would have come, had only the agent's own line held them up. It is 0 for a
 	// replica's first batch, which may also have waited for the dispatch. queued is how much later the last of them came.
 	dueAt, queued time.Duration
 	replied       bool
+}
+
+// strike takes a region off the request.
+func (r *request) strike(region int) {
+	is := func(other int) bool { return other == region }
+	r.regions, r.spares = slices.DeleteFunc(r.regions, is), slices.DeleteFunc(r.spares, is)
 }
 
 // inquire shares out the regions that are due among the replicas that owe no reply, or have had long enough for those that
@@ -92,21 +99,38 @@ func (l *line) ask(to pool.Party, mbitS float64, au *audit, due []*subject, shar
 	wait = max(wait, min(time.Duration(float64(transfer)/mbitS)+limits.LongGrace, timing.Patience))
 	// The more regions each agent audits, the longer is the queue on the replica's line.
 	queue := min(time.Duration(len(au.open)+au.seen)*wait, timing.Patience)
-	asked.regions, asked.until = nil, now+max(time.Duration(len(au.roster.Replicas))*wait, queue)
+	asked.regions, asked.spares, asked.until = nil, nil, now+max(time.Duration(len(au.roster.Replicas))*wait, queue)
 	if asked.replied {
 		asked.dueAt = now
 	}
 	for _, s := range batch {
 		s.askedAt, s.next, s.askedAgain, asked.regions = now, now+wait, s.next != 0, append(asked.regions, s.Region)
 	}
-	l.post(to, au, batch)
+	l.post(to, au, batch, 0)
 }
 
-// post asks for some regions in order, but not for what the agent has by now.
-func (l *line) post(to pool.Party, au *audit, batch []*subject) {
+// awaited returns a replica other than one that owes a region, or 0.
+func (au *audit) awaited(region, other int) int {
+	for id := range au.asked {
+		if id != other && slices.Contains(au.asked[id].regions, region) {
+			return id
+		}
+	}
+	return 0
+}
+
+// post asks for some regions in order, but not for what the agent has by now. awaits is the replica itself if it is only
+// being reminded of copies that may be on their way, and otherwise 0.
+func (l *line) post(to pool.Party, au *audit, batch []*subject, awaits int) {
 	var whole []*dispatch.AuditRequest
+	asked := &au.asked[to.ID]
 	for _, s := range batch {
-		whole = append(whole, s.request())
+		q := s.request()
+		q.Awaits = cmp.Or(awaits, au.awaited(s.Region, to.ID))
+		if q.Awaits != 0 && !slices.Contains(asked.spares, s.Region) {
+			asked.spares = append(asked.spares, s.Region)
+		}
+		whole = append(whole, q)
 	}
 	stocked := au.stock.Lengths()
 	for _, q := range au.opened.Shorten(whole) {
@@ -122,7 +146,11 @@ func (l *line) remind(to pool.Party, au *audit) (owes bool) {
 	asked := &au.asked[to.ID]
 	owed := slices.DeleteFunc(slices.Clone(au.open), func(s *subject) bool { return s.reply != nil || !slices.Contains(asked.regions, s.Region) })
 	if len(owed) > 0 {
-		l.post(to, au, owed)
+		awaits := to.ID
+		if asked.until == 0 { // see hastenReminders
+			awaits = 0
+		}
+		l.post(to, au, owed, awaits)
 		asked.until = l.clock.Running + limits.TimingOf(au.roster).Patience
 	}
 	return len(owed) > 0
@@ -131,7 +159,14 @@ func (l *line) remind(to pool.Party, au *audit) (owes bool) {
 // noteReply is for one that was not spoiled, or was not needed.
 func (l *line) noteReply(au *audit, from int, mbitS float64, e *dispatch.AuditReply) {
 	asked := &au.asked[from]
-	asked.regions, asked.replied = slices.DeleteFunc(asked.regions, func(region int) bool { return region == e.Region }), true
+	asked.strike(e.Region)
+	asked.replied = true
+	for _, replica := range au.roster.Replicas {
+		if other := &au.asked[replica.Party.ID]; slices.Contains(other.spares, e.Region) {
+			other.strike(e.Region)
+			l.out.Post(replica.Party, &dispatch.AuditRequest{Final: e.Final, Saved: e.Saved, Region: e.Region, Withdrawn: true})
+		}
+	}
 	if asked.dueAt != 0 {
 		asked.dueAt += time.Duration(float64(limits.TransferTime(message.Size(e))) / mbitS)
 		asked.queued = l.clock.Since(asked.dueAt)

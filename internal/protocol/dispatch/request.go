@@ -25,6 +25,11 @@ type AuditRequest struct {
 	Known []contingency.Known // the lines and parts of its brief
 
 	Stocked []contingency.Length // what other briefs of this dispatch have shown it
+
+	// Awaits is 0, or a replica that has been asked already. Its copy may be on the way, so this request may be put off.
+	Awaits int
+	// Withdrawn says that such a copy has come.
+	Withdrawn bool
 }
 
 // RequestOf asks for all that it takes to audit a region.
@@ -114,6 +119,8 @@ func (q *AuditRequest) Code(c *wire.Coder) {
 	q.Kept.Code(c)
 	wire.List(c, &q.Known, contingency.MaxKnownRegions)
 	wire.List(c, &q.Stocked, pool.MaxAgents)
+	wire.Uint(c, &q.Awaits)
+	c.Bool(&q.Withdrawn)
 }
 
 func (e *AuditReply) Code(c *wire.Coder) {

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/timer"
@@ -29,8 +31,16 @@ type auditServer struct {
 
 // An auditor is what an auditServer holds of one agent.
 type auditor struct {
-	auditRequests []*dispatch.AuditRequest // that could not be answered at once, all about one dispatch
+	auditRequests []*auditRequest // that could not be answered at once, all about one dispatch
 	excess        timer.Backoff
+}
+
+// An auditRequest is one that has yet to be answered.
+type auditRequest struct {
+	*dispatch.AuditRequest
+	askedAt time.Duration
+	reply   *dispatch.AuditReply // once it has been made
+	bytes   int                  // of that, if another copy may be on its way
 }
 
 // An exhibit is a dispatch that has been audited. Once that is in force, the replica could no longer work out what it held its regions to.
@@ -47,15 +57,22 @@ func (x *auditServer) onAuditRequest(region int, m *dispatch.AuditRequest) {
 		x.auditors[region] = new(auditor)
 	}
 	a := x.auditors[region]
-	if x.answer(region, a, m) {
+	q := &auditRequest{AuditRequest: m, askedAt: x.clock.Running}
+	if i := slices.IndexFunc(a.auditRequests, func(q *auditRequest) bool { return q.Final == m.Final && q.Region == m.Region }); i >= 0 {
+		q.askedAt = a.auditRequests[i].askedAt // or reminders could put a reply off for ever
+		a.auditRequests = slices.Delete(a.auditRequests, i, i+1)
+	}
+	// A reply may leave out what one before it brings, so it must not overtake that.
+	behind := len(a.auditRequests) > 0 && a.auditRequests[0].Final == m.Final && a.auditRequests[0].Awaits != 0
+	if m.Withdrawn || !behind && x.answer(region, a, q) {
 		return
 	}
-	if len(a.auditRequests) == 0 {
+	if !slices.Contains(x.waiting, region) {
 		x.waiting = append(x.waiting, region)
 	}
-	a.auditRequests = slices.DeleteFunc(a.auditRequests, func(q *dispatch.AuditRequest) bool { return q.Final != m.Final || q.Region == m.Region })
+	a.auditRequests = slices.DeleteFunc(a.auditRequests, func(q *auditRequest) bool { return q.Final != m.Final })
 	if len(a.auditRequests) < limits.MaxAuditRequests {
-		a.auditRequests = append(a.auditRequests, m)
+		a.auditRequests = append(a.auditRequests, q)
 	}
 }
 
@@ -81,7 +98,7 @@ func (x *auditServer) step() {
 
 // answer reports whether an audit request has been dealt with. An agent that asks for more
 // than an audit takes is answered ever more seldom, or it could fill the replica's link.
-func (x *auditServer) answer(region int, a *auditor, q *dispatch.AuditRequest) bool {
+func (x *auditServer) answer(region int, a *auditor, q *auditRequest) bool {
 	e, due := x.exhibit(q.Final)
 	if e == nil {
 		return !due
@@ -100,21 +117,49 @@ func (x *auditServer) answer(region int, a *auditor, q *dispatch.AuditRequest) b
 	if q.Saved {
 		needed = !e.shown[[2]int{region, q.Region}]
 	}
-	if needed {
-		a.excess = timer.Backoff{}
-	} else if !a.excess.Due(x.clock.Running, limits.Retry) {
+	if q.reply == nil { // making one is the work that an agent must not be able to cause without end
+		if needed {
+			a.excess = timer.Backoff{}
+		} else if !a.excess.Due(x.clock.Running, limits.Retry) {
+			return false
+		}
+		e.AuditReplies[region]++
+		if q.Saved {
+			e.shown[[2]int{region, q.Region}] = true
+		}
+		q.reply = q.Answer(e.roster, x.it.number, held, e.Openings())
+		if index, _ := e.roster.Index(q.Region); e.Briefs != nil {
+			q.reply.AddBrief(e.roster, q.AuditRequest, e.Briefs[index], e.skeleton)
+		}
+	}
+	if x.putsOff(region, e, q) {
 		return false
 	}
-	e.AuditReplies[region]++
-	if q.Saved {
-		e.shown[[2]int{region, q.Region}] = true
-	}
-	reply := q.Answer(e.roster, x.it.number, held, e.Openings())
-	if index, _ := e.roster.Index(q.Region); e.Briefs != nil {
-		reply.AddBrief(e.roster, q, e.Briefs[index], e.skeleton)
-	}
-	x.out.Post(pool.Agent(region), reply)
+	x.out.Post(pool.Agent(region), q.reply)
 	return true
+}
+
+// putsOff reports whether to keep back a reply, since another copy is probably on its way. An agent cannot tell a large reply
+// from one that is withheld, but a replica knows the size. It waits as long as that takes on its share of the agent's line.
+// If the first copy is withheld after all, the second still comes within the time that the agent is allowed for its audit.
+func (x *auditServer) putsOff(region int, e *exhibit, q *auditRequest) bool {
+	first := pool.Replica(q.Awaits)
+	if p := x.peers.find(first); first != x.absence.self.party && (p == nil || !x.peers.hears(p)) {
+		return false
+	}
+	if q.bytes == 0 {
+		q.bytes = message.Size(q.reply)
+	}
+	mbitS := max(x.library.link(region).agentStatus.LineMbitS, limits.SlowestLinkMbitS)
+	travel := limits.TransferTime(len(e.roster.Replicas)*q.bytes) / time.Duration(mbitS)
+	if x.clock.Since(q.askedAt) >= travel {
+		return false
+	}
+	if q.Saved { // nothing waits for it
+		return true
+	}
+	index, member := x.it.roster.Index(region)
+	return member && x.clock.Since(e.Seen)+travel < x.it.register.AuditTime(index, e.Header.Round, e.AuditTime)
 }
 
 // mayShow reports whether a majority of the replicas have left out a region that a dispatch of the open interval lacks, or did before.

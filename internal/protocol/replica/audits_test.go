@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,5 +158,74 @@ func TestBetweenIntervalsAnAgentIsShownEachAbsentRegionOfTheDispatchInForceOnce(
 	}
 	if b.open(3); replies(4, q) > 0 {
 		t.Error("it fills its line while an interval is open")
+	}
+}
+
+// auditing returns a witness that has checked a dispatch whose audit replies are large, a request for one, and how long that takes
+// on a third of agent 1's line.
+func auditing(t *testing.T) (b *bench, q *dispatch.AuditRequest, travel time.Duration) {
+	b = readyWithout(t, 3).wait(5 * time.Second).close()
+	final := b.run.Final()
+	b.send(leader1, final)
+	rd := b.it.roundStore.Find(final.Header.Digest())
+	b.library.link(1).agentStatus.LineMbitS, rd.AuditTime = 2, 5*time.Second
+	q = dispatch.RequestOf(b.it.roster, rd.Digest, 3)
+	b.send(pool.Agent(2), q)
+	held := b.auditServer.exhibits[0].held[3]
+	held.StandIn.BackMW = slices.Repeat([]float64{math.Pi}, 10_000)
+	b.auditServer.exhibits[0].held[3] = held
+	b.send(pool.Agent(4), q)
+	travel = limits.TransferTime(3*message.Size(sent[dispatch.AuditReply](b))) / 2
+	b.forget()
+	q.Awaits = leader1.ID
+	return b, q, travel
+}
+
+func TestASecondCopyWaitsUntilTheFirstWouldHaveCome(t *testing.T) {
+	b, q, travel := auditing(t)
+	b.send(pool.Agent(1), q)
+	if b.wait(travel/2).send(pool.Agent(1), q); sent[dispatch.AuditReply](b) != nil {
+		t.Fatal("it sends the second copy at once")
+	}
+	if b.wait(travel/2 + 2*limits.Heartbeat); sent[dispatch.AuditReply](b) == nil {
+		t.Error("one replica can withhold the reply, or a reminder puts it off")
+	}
+}
+
+func TestASecondCopyIsNotSentOnceTheFirstHasCome(t *testing.T) {
+	b, q, travel := auditing(t)
+	b.send(pool.Agent(1), q)
+	b.send(pool.Agent(1), &dispatch.AuditRequest{Final: q.Final, Region: q.Region, Withdrawn: true})
+	if b.wait(2 * travel); sent[dispatch.AuditReply](b) != nil {
+		t.Error("it is sent all the same")
+	}
+}
+
+func TestASecondCopyIsNeverPutOffAtTheAgentsCost(t *testing.T) {
+	for name, change := range map[string]func(b *bench, q *dispatch.AuditRequest, travel time.Duration){
+		"none is awaited": func(_ *bench, q *dispatch.AuditRequest, _ time.Duration) { q.Awaits = 0 },
+		"the first replica is down": func(b *bench, q *dispatch.AuditRequest, _ time.Duration) {
+			q.Awaits, b.peers.find(peer2).down = peer2.ID, true
+		},
+		"the agent's time is nearly up": func(b *bench, q *dispatch.AuditRequest, travel time.Duration) {
+			b.it.roundStore.Find(q.Final).AuditTime = travel
+		},
+	} {
+		b, q, travel := auditing(t)
+		change(b, q, travel)
+		if b.send(pool.Agent(1), q); sent[dispatch.AuditReply](b) == nil {
+			t.Errorf("it waits though %s", name)
+		}
+	}
+}
+
+// The second may leave out inclusions that the first brings.
+func TestNoAuditReplyOvertakesOneThatIsPutOff(t *testing.T) {
+	b, q, _ := auditing(t)
+	e := b.auditServer.exhibits[0]
+	e.held[2] = e.held[3]
+	b.send(pool.Agent(1), q)
+	if b.send(pool.Agent(1), &dispatch.AuditRequest{Final: q.Final, Region: 2}); len(b.auditServer.auditors[1].auditRequests) != 2 {
+		t.Error("the second request does not wait")
 	}
 }
