@@ -11,6 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/offline/workload"
 	"tieline.dev/tieline/internal/power/casefile"
+	"tieline.dev/tieline/internal/power/cgmes"
 )
 
 // addCaseFlags belong to every command that reads a case.
@@ -20,6 +21,27 @@ func addCaseFlags(cmd *cobra.Command, load *workload.Options) {
 	cmd.Flags().IntSliceVar(&load.Outside, "outside", nil, "these `regions` are not in the pool, but their networks carry its flows")
 	cmd.Flags().Var(ratingFlag{&load.NormalRating}, "normal-rating", "which `rating` of a RAW file limits a branch: A, B, C or 1 to 12 (default A)")
 	cmd.Flags().Var(ratingFlag{&load.EmergencyRating}, "emergency-rating", "which `rating` limits it after a contingency (default C)")
+}
+
+// addNeighbourFlag belongs to the commands that read one operator's own model.
+func addNeighbourFlag(cmd *cobra.Command, load *workload.Options) {
+	cmd.Flags().Var(neighbourFlag{&load.Member.Neighbours}, "neighbour",
+		"for CGMES, `N=NAME` says that region N is the boundary set's party NAME, or shares the boundary point NAME; may be repeated")
+}
+
+type neighbourFlag struct{ list *[]cgmes.Neighbour }
+
+func (neighbourFlag) String() string { return "" }
+func (neighbourFlag) Type() string   { return "neighbour" }
+
+func (f neighbourFlag) Set(text string) error {
+	number, name, _ := strings.Cut(text, "=")
+	region, err := strconv.Atoi(number)
+	if err != nil || strings.TrimSpace(name) == "" {
+		return errors.New("give a region's number and a name, as in 2=TSO-East")
+	}
+	*f.list = append(*f.list, cgmes.Neighbour{Region: region, Name: name})
+	return nil
 }
 
 // A ratingFlag chooses one of a branch's ratings, which version 33 letters and later ones number.
@@ -47,8 +69,8 @@ func loadPricedWorkload(cmd *cobra.Command, path string, load workload.Options) 
 		return nil, err
 	}
 	if err := w.CheckPriced(); err != nil {
-		return nil, fmt.Errorf("%s: %w: give the case its mpc.gencost, which a RAW file cannot have, or else put the case in a folder, "+
-			"as case.m or case.raw, with an offers.csv or curves.csv for interval 1", path, err)
+		return nil, fmt.Errorf("%s: %w: give the case its mpc.gencost, which RAW and CGMES cannot have, or else put the case in a folder, "+
+			"as case.m, case.raw or CGMES files, with an offers.csv or curves.csv for interval 1", path, err)
 	}
 	return w, nil
 }

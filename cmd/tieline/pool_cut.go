@@ -23,22 +23,26 @@ func poolCutCommand() *cobra.Command {
 	var asking matchFlags
 	var out outFile
 	cmd := &cobra.Command{
-		Use:   "cut CASE --region N --out FILE",
+		Use:   "cut CASE... --region N --out FILE",
 		Short: "Cut one region's own data out of a case",
 		Long: `Write one region's buses, generators, lines and ties to a file for 'tieline pool
-enrol'. CASE is a MATPOWER case, a PSS/E file (*.raw or *.rawx), or a workload folder.
+enrol'. CASE is a MATPOWER case, a PSS/E file (*.raw or *.rawx), a workload folder,
+or the files, folders and zips of a CGMES model with its boundary set. Such a model
+needs --neighbour for each member that it borders on.
+
 The file holds the region's loads, offers and ramp rates as the case has them, so keep
 it private; it holds nothing of any other region's.
 
 A region that joins a running pool gives --pool, so that its numbers fit the members'.
 A member cuts its later cases with 'tieline pool recut'.`,
-		Example: `  tieline pool cut planning-case.m --region 7 --out region.json`,
-		Args:    exactArgs(1),
+		Example: `  tieline pool cut planning-case.m --region 7 --out region.json
+  tieline pool cut north.zip boundary.zip --region 1 --neighbour 2=TSO-East --out region.json`,
+		Args: atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := cmp.Or(needFlags(cmd, "region", "out"), out.check()); err != nil {
 				return err
 			}
-			model, err := cutModel(cmd, args[0], load, id)
+			model, err := cutModel(cmd, args, load, id)
 			if err != nil {
 				return err
 			}
@@ -70,10 +74,13 @@ A member cuts its later cases with 'tieline pool recut'.`,
 	out.addFlags(cmd.Flags())
 	addRegionFlags(cmd, &load)
 	addCaseFlags(cmd, &load)
+	addNeighbourFlag(cmd, &load)
 	return cmd
 }
 
-func cutModel(cmd *cobra.Command, path string, load workload.Options, id int) (admin.Model, error) {
+func cutModel(cmd *cobra.Command, paths []string, load workload.Options, id int) (admin.Model, error) {
+	path := paths[0]
+	load.MoreFiles, load.Member.Region = paths[1:], id
 	w, err := loadWorkload(cmd, path, load)
 	if err != nil {
 		return admin.Model{}, err

@@ -32,7 +32,7 @@ func poolRecutCommand() *cobra.Command {
 		report   poolReport
 	)
 	cmd := &cobra.Command{
-		Use:   "recut DIR CASE --out FILE",
+		Use:   "recut DIR CASE... --out FILE",
 		Short: "Match a region's next network model to its last, and show what that changes",
 		Long: `Cut your region out of a new case, so that each bus, unit and branch keeps the number
 and the direction that it has had, whatever rows the case gives it. Its inputs, plans
@@ -45,13 +45,13 @@ changes nothing in DIR, and the agent may be running or not.
 Enrol FILE with 'tieline pool propose DIR --region FILE' or, if another drafts the
 amendment, with 'tieline pool rotate DIR --region FILE --keep-keys'.`,
 		Example: `  tieline pool recut north week-2.raw --first-interval 2030-03-01T06:00:00Z --out week-2.json`,
-		Args:    exactArgs(2),
+		Args:    atLeastArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			party, p, err := admin.OpenMember(args[0])
 			if err := cmp.Or(err, needFlags(cmd, "out"), out.check()); err != nil {
 				return err
 			}
-			next, err := readModel(cmd, party, args[1], load)
+			next, err := readModel(cmd, party, args[1:], load)
 			if err != nil {
 				return err
 			}
@@ -84,6 +84,7 @@ amendment, with 'tieline pool rotate DIR --region FILE --keep-keys'.`,
 	out.addFlags(f)
 	addRegionFlags(cmd, &load)
 	addCaseFlags(cmd, &load)
+	addNeighbourFlag(cmd, &load)
 	report.addFlag(f)
 	return cmd
 }
@@ -108,14 +109,15 @@ func (m *matchFlags) interview(cmd *cobra.Command) *admin.Interview {
 	return v
 }
 
-func readModel(cmd *cobra.Command, party *folder.Party, path string, load workload.Options) (admin.Model, error) {
+func readModel(cmd *cobra.Command, party *folder.Party, paths []string, load workload.Options) (admin.Model, error) {
 	if party.Region == nil {
 		return admin.Model{}, errors.New(party.Dir + " is a replica's folder, and only an agent has a region")
 	}
-	if !strings.EqualFold(filepath.Ext(path), ".json") {
-		return cutModel(cmd, path, load, party.Region.ID)
+	if len(paths) > 1 || !strings.EqualFold(filepath.Ext(paths[0]), ".json") {
+		load.Member.Last = party.Region
+		return cutModel(cmd, paths, load, party.Region.ID)
 	}
-	r, err := party.ReadOwnRegion(path)
+	r, err := party.ReadOwnRegion(paths[0])
 	return admin.Model{Region: r}, err
 }
 

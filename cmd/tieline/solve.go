@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/offline/solve"
 	"tieline.dev/tieline/internal/offline/workload"
+	"tieline.dev/tieline/internal/power/cgmes"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -25,6 +25,7 @@ func solveCommand() *cobra.Command {
 		Long: `Run the pool's optimisation in one process, without signatures, and ignoring the
 scenario's network and faults. WORKLOAD is a workload folder or a bare MATPOWER case.
 A PSS/E RAW file has no costs, so it goes in a folder, as case.raw, beside offers.csv.
+So do the files of a CGMES model, under any names. More of those may follow the folder.
 
 The regions come from --regions or --regions-file, or else from the folder's
 regions.csv, or else from the case's area column. An interval that has no
@@ -50,9 +51,13 @@ or from further files. The exit status is 1 unless the rerun has the saved figur
 			if cmd.Flags().Changed("pool") {
 				return again.run(cmd, args, out, p)
 			}
-			if err := cmp.Or(exactArgs(1)(cmd, args), again.checkUnused()); err != nil {
+			if len(args) > 1 && !cgmes.IsModel(args[0]) {
+				return exactArgs(1)(cmd, args)
+			}
+			if err := again.checkUnused(); err != nil {
 				return err
 			}
+			opts.MoreFiles = args[1:]
 			w, err := loadPricedWorkload(cmd, args[0], opts)
 			if err != nil {
 				return err

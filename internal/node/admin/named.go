@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/casefile"
+	"tieline.dev/tieline/internal/power/cgmes"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -18,12 +19,8 @@ func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContinge
 		return nil, nil
 	}
 	for _, path := range paths {
-		text, err := plaintext.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
 		if !strings.EqualFold(filepath.Ext(path), ".json") {
-			c, err := casefile.Parse(path, text, casefile.RawOptions{Ignored: casefile.UnmodelledTables})
+			c, err := readTransformers(path, names)
 			if err != nil {
 				return nil, err
 			}
@@ -33,6 +30,10 @@ func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContinge
 			list = c.WithTransformers(list)
 			continue
 		}
+		text, err := plaintext.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
 		more, err := grid.ParseNamed(text, names)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -40,6 +41,31 @@ func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContinge
 		list = append(list, more...)
 	}
 	return list, nil
+}
+
+// readTransformers reads a case for its three-winding transformers.
+func readTransformers(path string, names *grid.Directory) (*grid.Case, error) {
+	if !cgmes.IsModel(path) {
+		text, err := plaintext.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		return casefile.Parse(path, text, casefile.RawOptions{Ignored: casefile.UnmodelledTables})
+	}
+	c, err := cgmes.Read([]string{path}, cgmes.Options{Ignored: casefile.UnmodelledTables})
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range c.Transformers { // the model does not say which region it is, so its numbers are not the pool's
+		for i, id := range t.Branches {
+			t.Branches[i], err = names.Branch.Find(c.MRIDs.Branches.Of(id))
+			if err != nil {
+				return nil, fmt.Errorf("%s: %s: %w", path, t.Name, err)
+			}
+		}
+		slices.Sort(t.Branches)
+	}
+	return c, nil
 }
 
 // describeNamed says what a list has at an index.

@@ -9,9 +9,10 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// winding matches the name that a winding has from a RAW file, such as "BANK (101-102-103-1/2)". Its groups are what
-// comes before the transformer's key, the key, and what follows the winding's number. No more is public of a transformer.
-var winding = regexp.MustCompile(`^(.* \(|)(\d+-\d+-\d+-.*)/[123](\)?)$`)
+// winding matches the name that a winding has from a RAW file, such as "BANK (101-102-103-1/2)", or from CGMES, such as
+// "BANK (mRID/w2)". Its groups are what comes before the transformer's key, the key in either form, and what follows the
+// winding's number. No more is public of a transformer.
+var winding = regexp.MustCompile(`^(.* \(|)(?:(\d+-\d+-\d+-.*)/|([^()]+)/w)[123](\)?)$`)
 
 // withTransformers completes "all" contingencies with the loss of each three-winding transformer that some members have.
 func withTransformers(c grid.Contingencies, members []*pool.Member) grid.Contingencies {
@@ -22,9 +23,10 @@ func withTransformers(c grid.Contingencies, members []*pool.Member) grid.Conting
 	for _, m := range members {
 		for _, n := range m.Names.Branches {
 			if part := winding.FindStringSubmatch(n.Name); part != nil {
-				branches := append(byKey[part[2]].Branches, n.ID)
+				key := part[2] + part[3]
+				branches := append(byKey[key].Branches, n.ID)
 				slices.Sort(branches)
-				byKey[part[2]] = grid.ThreeWindings{Name: part[1] + part[2] + part[3], Branches: branches}
+				byKey[key] = grid.ThreeWindings{Name: part[1] + key + part[4], Branches: branches}
 			}
 		}
 	}

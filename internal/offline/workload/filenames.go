@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/power/casefile"
+	"tieline.dev/tieline/internal/power/cgmes"
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -39,14 +40,16 @@ func casesIn(dir string) (names []string) {
 	return names
 }
 
-// findCase returns the path of a workload's one case.
-func findCase(dir string) (string, error) {
+// findCase returns the path of a workload's one case. That is the folder itself, if it has CGMES files instead, or they follow it.
+func findCase(dir string, moreFiles []string) (string, error) {
 	all := casesIn(dir)
 	switch read := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return !casefile.IsRead(name) }); {
 	case len(read) > 1:
 		return "", fmt.Errorf("%s has both %s and %s: move one away", dir, read[0], read[1])
 	case len(read) == 1:
 		return filepath.Join(dir, read[0]), nil
+	case len(moreFiles) > 0 || cgmes.InFolder(dir):
+		return dir, nil
 	}
 	for _, name := range all {
 		if err := casefile.CheckFormat(filepath.Join(dir, name)); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/casefile"
+	"tieline.dev/tieline/internal/power/cgmes"
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
@@ -56,6 +57,10 @@ type Options struct {
 	Outside []int
 	// NormalRating and EmergencyRating choose among a RAW file's ratings, as in casefile.RawOptions.
 	NormalRating, EmergencyRating int
+	// MoreFiles are further files, folders or zips of a CGMES model, such as its boundary set.
+	MoreFiles []string
+	// Member says whose a CGMES model is, and who its neighbours are. Only that region of the workload is then whole.
+	Member cgmes.Options
 }
 
 // Load reads a workload folder, or a bare case file as a workload of one
@@ -63,7 +68,7 @@ type Options struct {
 func Load(path string, opts Options) (*Workload, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("name a workload folder or a case, in MATPOWER or PSS/E RAW or RAWX form: %w", err)
+		return nil, fmt.Errorf("name a workload folder or a case, in MATPOWER, PSS/E or CGMES form: %w", err)
 	}
 	if !info.IsDir() {
 		w, err := loadCase(path, opts)
@@ -78,7 +83,7 @@ func Load(path string, opts Options) (*Workload, error) {
 	if own := filepath.Join(path, regionsCSV.Name); opts.Regions == 0 && opts.RegionsFile == "" && csvfile.Exists(own) {
 		opts.RegionsFile = own
 	}
-	casePath, err := findCase(path)
+	casePath, err := findCase(path, opts.MoreFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -120,11 +125,7 @@ func Load(path string, opts Options) (*Workload, error) {
 }
 
 func loadCase(path string, opts Options) (*Workload, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	c, err := casefile.Parse(path, data, casefile.RawOptions{Normal: opts.NormalRating, Emergency: opts.EmergencyRating, Ignored: opts.IgnoreTables})
+	c, err := readCase(path, opts)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,16 @@ import (
 )
 
 // UnmodelledTables are those that a case may be read without: the ones that must be, and then some that need not.
-var UnmodelledTables = append(slices.Clone(refusedTables), reserveField, linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection, rawSwitchRating)
+var UnmodelledTables = append(slices.Clone(refusedTables), reserveField, linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection,
+	SwitchRating, CGMESConverter, CGMESClock, CGMESOther)
+
+// These are the UnmodelledTables that package cgmes knows. A RAW file has the first too.
+const (
+	SwitchRating   = "switch-rating"
+	CGMESConverter = "converter"
+	CGMESClock     = "phase-clock"
+	CGMESOther     = "other-equipment"
+)
 
 // refusedTables are the tables of a case that would change the answer of MATPOWER or
 // PowerModels, but that the DC model has no place for. Both pass over any other table, as we do.

@@ -1,6 +1,7 @@
 package casefile
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -28,9 +29,12 @@ func tidyName(name string, maxBytes int) string {
 	return strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), maxBytes)], ""))
 }
 
-// keyedName joins what people call a thing to the key by which the file tells it from all
-// others. An Index finds it by either.
-func keyedName(name, key string) string {
+// KeyedName joins what people call a thing to the key by which the file tells it from all
+// others. An Index finds it by either. The name is cut to fit, and a key that is too long gives way.
+func KeyedName(name, key string) string {
+	if len(key) > grid.MaxNameBytes {
+		return tidyName(cmp.Or(strings.TrimSpace(name), key), grid.MaxNameBytes)
+	}
 	name = tidyName(name, max(0, grid.MaxNameBytes-len(key)-len(" ()")))
 	if name == "" {
 		return key

@@ -14,13 +14,13 @@ import (
 // otherFormats names the formats that people keep grids in and that are not read, by their files' endings.
 var otherFormats = map[string]string{
 	".sav": "a PSS/E or PSLF saved case", ".epc": "a PSLF case", ".pwb": "a PowerWorld case", ".aux": "a PowerWorld auxiliary file",
-	".mat": "a binary MATLAB file", ".xml": "XML, such as CIM or CGMES", ".rdf": "a CIM or CGMES file", ".zip": "a ZIP archive, such as CGMES uses",
-	".gz": "a compressed file", ".uct": "a UCTE-DEF file", ".ucte": "a UCTE-DEF file", ".xiidm": "a PowSyBl IIDM file", ".iidm": "a PowSyBl IIDM file",
+	".mat": "a binary MATLAB file",
+	".gz":  "a compressed file", ".uct": "a UCTE-DEF file", ".ucte": "a UCTE-DEF file", ".xiidm": "a PowSyBl IIDM file", ".iidm": "a PowSyBl IIDM file",
 	".dgs": "a PowerFactory DGS file", ".pfd": "a PowerFactory project", ".cdf": "in the IEEE common format", ".dss": "an OpenDSS script",
 	".glm": "a GridLAB-D model", ".nc": "a NetCDF file, such as PyPSA uses", ".xlsx": "a spreadsheet", ".xls": "a spreadsheet",
 }
 
-const saveAs = "save the case for MATPOWER (.m), or as PSS/E RAW 32 to 35 (.raw) or RAWX (.rawx)"
+const saveAs = "save the case for MATPOWER (.m), as PSS/E RAW 32 to 35 (.raw) or RAWX (.rawx), or as CGMES (.xml or .zip)"
 
 func endingOf(file string) string { return strings.ToLower(filepath.Ext(file)) }
 

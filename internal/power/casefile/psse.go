@@ -52,8 +52,8 @@ type rawParser struct {
 	conductancesPU map[string][2]float64 // at the ends of those lines that have any
 	transformers   []rawTransformer
 	corrections    map[int]correctionTable
-	lineOf         map[string]int      // where each thing was first listed
-	remarks        map[string][]string // the things that each is about
+	lineOf         map[string]int // where each thing was first listed
+	remarks        Remarks
 
 	nodes    map[nodeKey]*rawNode
 	switches []rawSwitch    // that are open, have a rating, or join two of the file's buses
@@ -62,7 +62,7 @@ type rawParser struct {
 
 func newRawParser(file string, opts RawOptions) *rawParser {
 	return &rawParser{rawScanner: rawScanner{file: file}, RawOptions: opts, buses: map[int]*rawBus{}, corrections: map[int]correctionTable{},
-		lineOf: map[string]int{}, remarks: map[string][]string{}, nodes: map[nodeKey]*rawNode{}, moved: map[rawEnd]int{},
+		lineOf: map[string]int{}, remarks: Remarks{}, nodes: map[nodeKey]*rawNode{}, moved: map[rawEnd]int{},
 		conductancesPU: map[string][2]float64{}}
 }
 
@@ -223,7 +223,7 @@ func (p *rawParser) addGen(r rawRecord) {
 	if g.MinMW > g.MaxMW && (!g.InService || b.Isolated) {
 		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
 	}
-	p.gens = append(p.gens, rawItem[grid.Gen]{value: g, line: r.line, bus: b.ID, identity: id, thing: thing, name: keyedName(b.name, key)})
+	p.gens = append(p.gens, rawItem[grid.Gen]{value: g, line: r.line, bus: b.ID, identity: id, thing: thing, name: KeyedName(b.name, key)})
 }
 
 // rated gives a branch the chosen two of the ratings that begin at a field. They are in MVA,
@@ -268,6 +268,6 @@ func (p *rawParser) addBranch(r rawRecord, b grid.CaseBranch, circuit, name stri
 	thing = branchKind + " " + identity
 	p.once(r, thing)
 	p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: r.line, bus: min(b.From, b.To), identity: identity, thing: thing,
-		name: keyedName(name, fmt.Sprintf("%d-%d-%s", b.From, b.To, circuit))})
+		name: KeyedName(name, fmt.Sprintf("%d-%d-%s", b.From, b.To, circuit))})
 	return thing
 }

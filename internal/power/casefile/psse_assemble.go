@@ -3,11 +3,9 @@ package casefile
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -35,7 +33,7 @@ func (p *rawParser) finish() (*grid.Case, error) {
 	p.listLinks(c)
 	p.listBuses(c)
 
-	p.listRemarks(c)
+	c.Remarks = p.remarks.List()
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -122,26 +120,5 @@ func (p *rawParser) listBuses(c *grid.Case) {
 	}
 	if !slices.ContainsFunc(c.Buses, func(b grid.CaseBus) bool { return !b.Isolated }) {
 		p.fail(p.line, errors.New("the case has no bus that takes part"))
-	}
-}
-
-// remark notes that something was read in a way which its owner may not expect.
-func (p *rawParser) remark(how, thing string) {
-	if things := p.remarks[how]; !slices.Contains(things[:min(len(things), mostNamed)], thing) {
-		p.remarks[how] = append(things, thing)
-	}
-}
-
-// mostNamed is how many things a remark names.
-const mostNamed = 5
-
-func (p *rawParser) listRemarks(c *grid.Case) {
-	for _, how := range slices.Sorted(maps.Keys(p.remarks)) {
-		things := p.remarks[how]
-		text := how + ": " + strings.Join(things[:min(len(things), mostNamed)], ", ")
-		if len(things) > mostNamed {
-			text += fmt.Sprintf(" and %d more", len(things)-mostNamed)
-		}
-		c.Remarks = append(c.Remarks, text)
 	}
 }

@@ -20,7 +20,7 @@ func (n *rawNode) piece() *rawNode {
 }
 
 func (p *rawParser) hasRating(s rawSwitch) bool {
-	return max(s.value.LimitMW, s.value.EmergencyMW) > 0 && !slices.Contains(p.Ignored, rawSwitchRating)
+	return max(s.value.LimitMW, s.value.EmergencyMW) > 0 && !slices.Contains(p.Ignored, SwitchRating)
 }
 
 // pieces lists a section's pieces in the order of their lowest nodes.

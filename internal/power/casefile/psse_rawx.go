@@ -157,7 +157,7 @@ func (x *rawxParser) decode() {
 	}
 	for _, name := range []string{"load", "generator", "acline"} {
 		if _, has := x.tables[name]; !has {
-			x.remark("the file lacks these tables, so the grid has no such equipment", "network."+name)
+			x.remarks.Add("the file lacks these tables, so the grid has no such equipment", "network."+name)
 		}
 	}
 }

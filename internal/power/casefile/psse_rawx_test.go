@@ -106,7 +106,7 @@ func TestACaseIsReadInUTF16AndWithAnyLineEnds(t *testing.T) {
 }
 
 func TestAFormatThatIsNotReadIsRefusedByName(t *testing.T) {
-	for file, want := range map[string]string{"a.SAV": "saved case", "a.epc": "PSLF", "a.xml": "CGMES", "a.json": "pandapower"} {
+	for file, want := range map[string]string{"a.SAV": "saved case", "a.epc": "PSLF", "a.uct": "UCTE", "a.json": "pandapower"} {
 		if _, err := casefile.Parse(file, []byte("{}"), casefile.RawOptions{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", file, err)
 		}

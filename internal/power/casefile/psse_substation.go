@@ -127,7 +127,7 @@ func (p *rawParser) addNodeSwitch(substation int, r rawRecord) {
 	identity := fmt.Sprintf("S%d:%s", substation, identityBetween(r.id(2), from.node, to.node))
 	b := p.rated(r.switchingDevice(reactance, status), r, firstRating)
 	s := rawSwitch{rawItem[grid.CaseBranch]{value: b, line: r.line, bus: min(from.bus.ID, to.bus.ID), identity: identity,
-		thing: "switch " + identity, name: keyedName(r.text(name), key)}, from, to}
+		thing: "switch " + identity, name: KeyedName(r.text(name), key)}, from, to}
 	p.once(r, s.thing)
 	switch {
 	case from.dead || to.dead:
@@ -298,7 +298,7 @@ func (p *rawParser) addSections(bus *rawBus, sections []*rawSection) {
 		if sections[i].coupled {
 			cause = "closed switches with ratings"
 		}
-		p.remark(cause+" split off these buses, named by bus and node, whose loads are their own in any input", key)
+		p.remarks.Add(cause+" split off these buses, named by bus and node, whose loads are their own in any input", key)
 		sections[i].placeAt(id)
 	}
 }
@@ -311,6 +311,6 @@ func (p *rawParser) place(thing string, bus *int, inService *bool) {
 		*bus = to
 	case *inService:
 		*inService = false
-		p.remark("open switches or dead nodes cut these off, so they are taken as out of service", thing)
+		p.remarks.Add("open switches or dead nodes cut these off, so they are taken as out of service", thing)
 	}
 }

@@ -80,14 +80,14 @@ func (p *rawParser) addThreeWindings(t rawTransformer) {
 	}
 	p.once(t.head, thing)
 
-	star := &starPoint{name: keyedName(name, key), first: p.bus(t.head, 0)}
+	star := &starPoint{name: KeyedName(name, key), first: p.bus(t.head, 0)}
 	status, aloneOut := t.head.whole(xfStatus, "the status", 1, 0, 4), [3]int{4, 2, 3}
 	for w, b := range windings {
 		impedance := (between[w] + between[(w+2)%3] - between[(w+1)%3]) / 2 * correction[w]
 		b.ResistancePU, b.ReactancePU = real(impedance), imag(impedance)
 		b.InService = status != 0 && status != aloneOut[w]
 		p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: t.head.line, bus: b.From, identity: identity, thing: thing,
-			name: keyedName(name, fmt.Sprintf("%s/%d", key, w+1)), star: star})
+			name: KeyedName(name, fmt.Sprintf("%s/%d", key, w+1)), star: star})
 	}
 }
 

@@ -7,7 +7,6 @@ const (
 	rawTwoTerminal, rawVSC, rawMultiTerminal = "two-terminal-dc", "vsc-dc", "multi-terminal-dc"
 	rawFACTS, rawGNE, rawInduction           = "facts", "gne", "induction-machine"
 	rawSubstation, rawCorrection             = "substation", "impedance-correction"
-	rawSwitchRating                          = "switch-rating"
 )
 
 // readLaterSections reads all that follows the transformers. Most of it moves no real power.

@@ -1,5 +1,5 @@
-// Package grid describes a power grid under the DC model: a whole MATPOWER
-// or PSS/E case, the part of it that one region's operator knows, and the inputs that
+// Package grid describes a power grid under the DC model: a whole MATPOWER,
+// PSS/E or CGMES case, the part of it that one region's operator knows, and the inputs that
 // change that part from one interval to the next.
 package grid
 
@@ -10,7 +10,7 @@ import (
 	"slices"
 )
 
-// A Case is the part of a MATPOWER or PSS/E case that the DC model uses. Its generators and
+// A Case is the part of a case file that the DC model uses. Its generators and
 // branches are in order of ID. No party of a running pool ever holds one.
 type Case struct {
 	BaseMVA  float64
@@ -18,6 +18,8 @@ type Case struct {
 	Gens     []Gen
 	Branches []CaseBranch
 	Names    Names
+	// MRIDs are the lasting identifiers of its equipment, if its format has any. Each region's register gets its own.
+	MRIDs Names
 	// Links are ascending by ID.
 	Links []CaseLink
 
@@ -58,6 +60,12 @@ type CaseBus struct {
 
 // FirstAddedBus is the lowest number of a bus that a RAW file does not list. Its operator does not choose that number.
 const FirstAddedBus = 1_000_000_000
+
+// RegionBlock is how many numbers of each kind a region has, in a format that numbers equipment by hashes of its mRIDs.
+const RegionBlock = 1_000_000
+
+// NextInBlock is the number so many steps after another, going round within its block.
+func NextInBlock(id, steps int) int { return id - id%RegionBlock + (id+steps)%RegionBlock }
 
 // SplitBusName is the format of the name of a part that open switches split off: its bus, and its lowest node.
 const SplitBusName = "%d/%d"
@@ -145,10 +153,20 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 	for _, r := range regions {
 		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
 		r.Names = c.Names.namesFor(r)
+		c.dealMRIDs(r)
 		c.dealOutside(r)
 	}
 	sorted := slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
 	c.dealInterfaces(sorted)
 	c.dealReserves(sorted)
 	return sorted
+}
+
+func (c *Case) dealMRIDs(r *Region) {
+	own := c.MRIDs.namesFor(r)
+	for _, k := range Kinds {
+		for _, n := range *own.Of(k) {
+			*r.Register.Of(k) = append(*r.Register.Of(k), Entry{ID: n.ID, MRID: n.Name})
+		}
+	}
 }

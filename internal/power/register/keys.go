@@ -24,7 +24,7 @@ func (m *matching) name(t *table) {
 	needsKeys := m.Region.Register.FeedsUse == grid.FeedsUseKeys && (t.kind == grid.GenKind || t.kind == grid.BranchKind)
 	for _, row := range t.rows {
 		name := row.name
-		if row.turned && row.keyed {
+		if row.turned && row.keyed && row.mrid == "" {
 			name = turnedName(name) // "205-101-1" would belie the direction that the branch keeps
 		}
 		if name == "" && row.match != nil {
@@ -104,7 +104,7 @@ func (m *matching) settleKeys(k grid.Kind) {
 func (m *matching) settleKey(t *table, row *piece, form string, holder int) {
 	k, r := t.kind, m.Region
 	forms := grid.NameForms(row.name)
-	onlyItsBus := k == grid.GenKind && row.keyed && form != forms[0] && form != forms[len(forms)-1]
+	onlyItsBus := k == grid.GenKind && row.keyed && row.mrid == "" && form != forms[0] && form != forms[len(forms)-1]
 	answer := Stays
 	// If the holder is still called so, or the form is only the name of a unit's bus, no feed can mean the row by it.
 	holderKeepsIt := slices.Contains(grid.NameForms(r.Names.Of(k).Of(holder)), form) || onlyItsBus && !r.Has(k, holder)

@@ -74,6 +74,9 @@ func (m *matching) isShared(row *piece) bool { return m.far[row.at[0]] || m.far[
 
 func spareNumber(k grid.Kind, row *piece, try int) int {
 	const hashed = numbersPerBus - plainNumbers
+	if row.keyed && row.mrid != "" { // its number is a hash within its region's block, and other blocks are other regions'
+		return grid.NextInBlock(row.inCase, try+1)
+	}
 	if k == grid.BusKind {
 		return row.inCase + (try+1)*busStep
 	}

@@ -20,7 +20,7 @@ type piece struct {
 	mrid   string
 	// key is its name in a form that survives a turn and a renumbering of buses. title is the rest of a RAW name.
 	key, title string
-	keyed      bool // its file tells it from all others by its buses and an identifier, and shows no number for it
+	keyed      bool // its file tells it from all others by its buses and an identifier, or by an mRID, and shows no number for it
 	// figures is a digest of all its figures, and build of those that seldom change, such as a reactance.
 	figures, build string
 

@@ -25,6 +25,10 @@ func (p *piece) readName(k grid.Kind, bus func(inCase int) int) {
 		return
 	}
 	p.key = forms[0]
+	if p.mrid != "" { // its name may look like a RAW file's, but says nothing of its buses
+		p.keyed = true
+		return
+	}
 	if key := rawKey(k, forms[len(forms)-1], bus); key != "" {
 		p.key, p.keyed = key, true
 	}
