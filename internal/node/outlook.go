@@ -41,7 +41,7 @@ var (
 
 // beginOutlook runs one until its time is up. run must return once the outlook's context has ended.
 func (h *host) beginOutlook(ctx context.Context, terms signer.Outlook, now time.Time, run func(*outlook) error) {
-	left := terms.Pool.Current().OutlookEnds().Sub(now)
+	left := terms.Pool.Current().Ends().Sub(now)
 	if left <= 0 {
 		return
 	}

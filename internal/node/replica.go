@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tieline.dev/tieline/internal/node/corrections"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/ledger"
@@ -36,6 +37,7 @@ type Replica struct {
 	ledger  *ledger.Ledger
 	vaults  *volumes.Files // they outlast a machine, whose last job may still be writing
 	advice  *outlooks.Shelf
+	docket  corrections.Docket
 	metrics *replicaMetrics
 	lobby   *transport.Lobby
 	port    *gate.Port

@@ -29,7 +29,7 @@ const intentKey = "agent/intent"
 // mayBeSucceeded reports whether a standby could claim in the open interval. One that an amendment has removed
 // still can, at replicas that have not heard of that. Most have, once an outcome has been made without it.
 func (a *Agent) mayBeSucceeded() bool {
-	if a.pool.Current().IsAdvisory() {
+	if a.pool.Current().IsSecondRun() {
 		return false // an outlook keeps no inputs
 	}
 	before, err := a.pool.Version(max(a.latest().Version(a.pool), 1))

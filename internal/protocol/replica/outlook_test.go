@@ -55,7 +55,7 @@ func TestNoJobOfAnOutlookIsGivenTimeBeyondItsEndOrAsksForData(t *testing.T) {
 	b := readyIn(t, pooltest.New(4, 3).WithOutlook(2))
 	second := b.outlookAfter()
 	const left = 3 * time.Second
-	now := second.it.roster.OutlookEnds().Add(-left)
+	now := second.it.roster.Ends().Add(-left)
 	second.Open(now.Add(-second.it.timing.Hurry-time.Second), 2)
 	second.it.optimisingSince = 1
 	for at := now.Add(-10 * time.Second); !at.After(now); at = at.Add(100 * time.Millisecond) {

@@ -75,7 +75,7 @@ func (r *Replica) Outlook(random io.Reader) (*Replica, Outlook) {
 
 // bindingSecret is secret, for a signature that names no roster. An outlook's signer gives none of those.
 func (s *Signer) bindingSecret() *pool.Secret {
-	if s.roster().IsAdvisory() {
+	if s.roster().IsSecondRun() {
 		return nil
 	}
 	return s.secret()
@@ -83,7 +83,7 @@ func (s *Signer) bindingSecret() *pool.Secret {
 
 // mayShow returns nil unless a report would disclose the region's data in an outlook.
 func (a *Agent) mayShow(rep *signed.Report) error {
-	if a.roster().IsAdvisory() && rep.Values.Disclosure != nil {
+	if a.roster().IsSecondRun() && rep.Values.Disclosure != nil {
 		return ErrAdvisory
 	}
 	return nil
