@@ -28,11 +28,7 @@ nothing signs and which proves nothing. The exit status is 1 if none gives one.`
 		Example: "  tieline explain 1042 --pool westmark\n  tieline explain 2027-03-01T14:02:00-05:00 --pool westmark",
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := flags.readPool()
-			if err != nil {
-				return err
-			}
-			c, err := flags.client(p)
+			p, c, err := flags.connect()
 			if err != nil {
 				return err
 			}

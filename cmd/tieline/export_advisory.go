@@ -37,11 +37,7 @@ func (a *advisoryFlags) export(cmd *cobra.Command, flags *readingFlags, table *t
 	if a.count < 1 || a.count > pool.MaxOutlook {
 		return fmt.Errorf("--advisory must say how many intervals to print, from 1 to %d", pool.MaxOutlook)
 	}
-	p, err := flags.readPool()
-	if err != nil {
-		return err
-	}
-	c, err := flags.client(p)
+	p, c, err := flags.connect()
 	if err != nil {
 		return err
 	}

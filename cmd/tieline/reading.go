@@ -67,6 +67,16 @@ func (r *readingFlags) client(p *pool.Pool) (*client.Client, error) {
 	return client.New(config)
 }
 
+// connect reads the pool's file, and returns a client of that pool too.
+func (r *readingFlags) connect() (*pool.Pool, *client.Client, error) {
+	p, err := r.readPool()
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := r.client(p)
+	return p, c, err
+}
+
 // clientConfig says how to reach the replicas. compress should be as in the
 // transport that would be used without --ca-file.
 func (r *readingFlags) clientConfig(compress bool) (client.Config, error) {
@@ -103,16 +113,16 @@ func (r *readingFlags) clientConfig(compress bool) (client.Config, error) {
 
 // source opens the ledger in a folder or, if dir is empty, behind the API.
 func (r *readingFlags) source(ctx context.Context, dir string) (*audit.Source, error) {
-	p, err := r.readPool()
-	if err != nil {
-		return nil, err
-	}
 	if dir == "" {
-		c, err := r.client(p)
+		p, c, err := r.connect()
 		if err != nil {
 			return nil, err
 		}
 		return audit.API(ctx, p, c)
+	}
+	p, err := r.readPool()
+	if err != nil {
+		return nil, err
 	}
 	if len(r.urls) > 0 {
 		return nil, errors.New("give a folder or --url, not both")

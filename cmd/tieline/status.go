@@ -43,11 +43,7 @@ replicas' own word. The exit status is 1 unless a majority confirms what is in f
 		Example: "  tieline status --pool westmark",
 		Args:    exactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			p, err := flags.readPool()
-			if err != nil {
-				return err
-			}
-			c, err := flags.client(p)
+			p, c, err := flags.connect()
 			if err != nil {
 				return err
 			}
