@@ -17,6 +17,7 @@ import (
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/outlooks"
+	"tieline.dev/tieline/internal/node/revisions"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/node/transport"
 	"tieline.dev/tieline/internal/node/volumes"
@@ -34,13 +35,14 @@ import (
 type Replica struct {
 	*group
 	*host
-	ledger  *ledger.Ledger
-	vaults  *volumes.Files // they outlast a machine, whose last job may still be writing
-	advice  *outlooks.Shelf
-	docket  corrections.Docket
-	metrics *replicaMetrics
-	lobby   *transport.Lobby
-	port    *gate.Port
+	ledger    *ledger.Ledger
+	vaults    *volumes.Files // they outlast a machine, whose last job may still be writing
+	advice    *outlooks.Shelf
+	revisions *revisions.Keeper
+	docket    corrections.Docket
+	metrics   *replicaMetrics
+	lobby     *transport.Lobby
+	port      *gate.Port
 
 	networks explain.Archive
 
@@ -84,6 +86,7 @@ func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, op
 	}
 	r.running.Go(r.run)
 	r.running.Go(r.scrub)
+	r.running.Go(r.keepRevisions)
 	r.running.Go(func() { r.abort(r.serve(r.ctx, l, r.lobby)) })
 	if next := listenAlso(party.NextListen, party.Config.Listen, r.listen, r.log.Logger); next != nil {
 		r.running.Go(func() { r.abort(r.serve(r.ctx, next, r.lobby)) })
@@ -119,6 +122,9 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	}
 	r.vaults = volumes.Open(r.data)
 	r.openOutlooks(open)
+	if err := r.openRevisions(); err != nil {
+		return err
+	}
 	r.committed, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
 	if err := r.build(r.now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)

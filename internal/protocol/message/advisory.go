@@ -34,7 +34,7 @@ func OpenAdvisory(frame []byte, after uint64) (inside []byte, ok bool) {
 // MayAdvise reports whether a message has a place in an outlook. That has one roster, and no vault, standby, detour, audit or reader.
 func MayAdvise(m Message) bool {
 	switch m.(type) {
-	case *Advisory, *Amendments, *Busy, *Detour, *Lull, *Outline, *Plea, *Present, *Recency, *RollCall, *Watch,
+	case *Advisory, *Amendments, *Busy, *Detour, *GetRevisions, *Lull, *Outline, *Plea, *Present, *Recency, *Revisions, *RollCall, *Watch,
 		*dispatch.AuditRequest, *dispatch.AuditReply:
 		return false
 	}

@@ -3,7 +3,6 @@ package signed
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"unicode/utf8"
 
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -46,11 +45,7 @@ func (c *Correction) GiveLeave(p *pool.Pool, region int, keys pool.Keyring) erro
 }
 
 // AddLeave takes one from another copy of the correction. It checks nothing.
-func (c *Correction) AddLeave(leave pool.Consent) {
-	others := slices.DeleteFunc(slices.Clone(c.Leaves), func(l pool.Consent) bool { return l.Region == leave.Region })
-	c.Leaves = append(others, leave)
-	slices.SortFunc(c.Leaves, func(a, b pool.Consent) int { return a.Region - b.Region })
-}
+func (c *Correction) AddLeave(leave pool.Consent) { c.Leaves = withConsent(c.Leaves, leave) }
 
 // VerifyProposed checks that its region has proposed it, and that each leave is genuine, however few there are.
 func (c *Correction) VerifyProposed(p *pool.Pool) error {
@@ -144,8 +139,5 @@ func (c *Correction) codeSigned(w *wire.Coder) {
 
 func (c *Correction) Code(w *wire.Coder) {
 	c.codeSigned(w)
-	wire.Each(w, &c.Leaves, pool.MaxAgents, func(w *wire.Coder, leave *pool.Consent) {
-		wire.Uint(w, &leave.Region)
-		leave.Signature.Code(w)
-	})
+	codeConsents(w, &c.Leaves)
 }

@@ -18,12 +18,15 @@ type advisory struct {
 	Figures json.RawMessage `json:"figures"`
 }
 
-func newFigures(advisory *pool.Pool, o *signed.Outcome) (*Dispatch, error) {
-	d, err := NewDispatch(advisory, o)
-	if err == nil {
-		d.Kind = KindAdvisory
+// figuresOfKind is NewDispatch for a second run.
+func figuresOfKind(kind string) func(*pool.Pool, *signed.Outcome) (*Dispatch, error) {
+	return func(second *pool.Pool, o *signed.Outcome) (*Dispatch, error) {
+		d, err := NewDispatch(second, o)
+		if err == nil {
+			d.Kind = kind
+		}
+		return d, err
 	}
-	return d, err
 }
 
 // wrap spares the figures a second parse.
@@ -38,7 +41,7 @@ func WriteAdvice(p *pool.Pool, a *signed.Advice) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	figures, err := write(newFigures(under, &a.Outcome))
+	figures, err := write(figuresOfKind(KindAdvisory)(under, &a.Outcome))
 	return wrap(a.Base, figures), err
 }
 
@@ -55,7 +58,7 @@ func ReadAdvice(p *pool.Pool, data []byte) (*signed.Advice, error) {
 	if err != nil {
 		return nil, err
 	}
-	o, _, err := read(under, claimed.Figures, (*Dispatch).outcome, newFigures)
+	o, _, err := read(under, claimed.Figures, (*Dispatch).outcome, figuresOfKind(KindAdvisory))
 	if err != nil {
 		return nil, err
 	}

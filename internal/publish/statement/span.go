@@ -46,6 +46,8 @@ type Source struct {
 	Outcome func(ctx context.Context, interval uint64) (*signed.Outcome, error)
 	// Excerpts, if set, covers a range for one region at less cost than the outcomes would.
 	Excerpts func(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
+	// Revision gives the final revision of an interval, verified, or nil if it has none. Only MakeRevised calls it.
+	Revision func(ctx context.Context, interval uint64) (*signed.Revision, error)
 	// Bids may be set for the statement of one region.
 	Bids Bids
 	// Workers is how many calls of those may be made at once.
@@ -67,6 +69,12 @@ func Hours(s pool.Settings) float64 {
 
 // Make returns the statement of some committed intervals, for one region or, with 0, for all.
 func Make(ctx context.Context, src Source, region int, from, to uint64) (*Statement, error) {
+	src.Revision = nil
+	return walk(ctx, src, region, from, to, func(run) {})
+}
+
+// walk is Make, and shows each run to also.
+func walk(ctx context.Context, src Source, region int, from, to uint64, also func(run)) (*Statement, error) {
 	if from == 0 || to < from {
 		return nil, errors.New("a statement needs at least one interval, and those are numbered from 1")
 	}
@@ -89,7 +97,9 @@ func Make(ctx context.Context, src Source, region int, from, to uint64) (*Statem
 				return fmt.Errorf("interval %d does not follow from interval %d: there are two histories", run.outcome.Last(), last.Last())
 			}
 			last = run.outcome
-			s.add(&book, run)
+			s.count(run)
+			book.addAll(run.entries, run.intervals)
+			also(run)
 		}
 		if src.Progress != nil {
 			src.Progress(s.Saved + s.CarriedOver + s.Unsettled)
@@ -114,9 +124,10 @@ type run struct {
 	outcome   *signed.Outcome // a summary
 	intervals uint64
 	entries   []Entry
+	revised   *revised // nil unless that dispatch has a revision
 }
 
-func (s *Statement) add(book *Book, r run) {
+func (s *Statement) count(r run) {
 	switch inForce, _ := r.outcome.InForce(); {
 	case inForce == 0:
 		s.Unsettled += r.intervals
@@ -125,9 +136,12 @@ func (s *Statement) add(book *Book, r run) {
 	default:
 		s.CarriedOver += r.intervals
 	}
-	for range r.intervals {
-		for _, e := range r.entries {
-			book.Add(e)
+}
+
+func (b *Book) addAll(entries []Entry, intervals uint64) {
+	for range intervals {
+		for _, e := range entries {
+			b.Add(e)
 		}
 	}
 }
@@ -147,6 +161,19 @@ type view struct {
 
 func (r reader) takesExcerpts() bool { return r.region != 0 && r.Excerpts != nil }
 
+// viewOf is for a whole outcome.
+func (r reader) viewOf(o *signed.Outcome) view {
+	for i, part := range o.Parts {
+		if part.Region == r.region {
+			return view{o, o.Parts[i : i+1], ListedIn(o.Parts)}
+		}
+	}
+	if r.region != 0 {
+		return view{Outcome: o}
+	}
+	return view{o, o.Parts, ListedIn(o.Parts)}
+}
+
 // views covers a range, which is of one interval unless the reader takes excerpts.
 func (r reader) views(ctx context.Context, from, to uint64) (views []view, err error) {
 	if !r.takesExcerpts() {
@@ -154,15 +181,7 @@ func (r reader) views(ctx context.Context, from, to uint64) (views []view, err e
 		if err != nil {
 			return nil, fmt.Errorf("interval %d: %w", from, err)
 		}
-		for i, part := range o.Parts {
-			if part.Region == r.region {
-				return []view{{o, o.Parts[i : i+1], ListedIn(o.Parts)}}, nil
-			}
-		}
-		if r.region != 0 {
-			return []view{{Outcome: o}}, nil
-		}
-		return []view{{o, o.Parts, ListedIn(o.Parts)}}, nil
+		return []view{r.viewOf(o)}, nil
 	}
 	excerpts, err := r.Excerpts(ctx, r.region, from, to)
 	if err != nil {
@@ -188,17 +207,21 @@ func (r reader) runs(ctx context.Context, from, to uint64) (runs []run, err erro
 	}
 	var settled pool.Hash // the dispatch that the entries are of
 	var entries []Entry
+	var final *revised
 	for _, v := range views {
 		first, last := v.Span()
 		run := run{outcome: v.Summary(), intervals: min(last, to) - max(first, from) + 1}
 		if _, inForce := v.InForce(); inForce != settled {
 			settled = inForce
 			entries, err = r.entries(ctx, v)
+			if err == nil {
+				final, err = r.revision(ctx, v.Outcome)
+			}
 			if err != nil {
 				return nil, err
 			}
 		}
-		run.entries = entries
+		run.entries, run.revised = entries, final
 		runs = append(runs, run)
 	}
 	return runs, nil

@@ -9,6 +9,7 @@
 //	closing.go    the sums, rounded so that they add up
 //	span.go       reading a span of the ledger
 //	write.go      CSV
+//	revised.go    the same with the revisions, beside the first figures
 package statement
 
 import (

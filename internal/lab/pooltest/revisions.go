@@ -1,0 +1,58 @@
+package pooltest
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// Keys are all that a party has had.
+func (p *Pool) Keys(party pool.Party) pool.Keyring { return p.keys[party] }
+
+// DraftOf is region 1's correction of a saved interval, with every leave, solved after the newest dispatch.
+// The covered regions' figures are made up afresh, and then given to each of alter.
+func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch.Part)) *signed.Revision {
+	first, now := &p.Record(interval).Outcome, p.Pool.Current()
+	c := signed.Correction{
+		Roster: now.Hash, First: first.Base(), Region: 1, Commitment: pool.RandomHash(p.random),
+		Reason: "bad telemetry", ProposedMs: now.Settings.Opening(p.Latest().Last()).UnixMilli(),
+	}
+	for _, m := range now.Agents {
+		must(0, c.GiveLeave(p.Pool, m.Party.ID, p.keys[m.Party]))
+	}
+	inForce, _ := p.Latest().InForce()
+	after, fork := p.Record(inForce).Outcome.Base(), p.Fork()
+	fork.Pool = must(p.Pool.Rerun(must(c.Terms(after, first.Head.Absent))))
+	fork.Records = p.Records[:slices.Index(p.Records, p.Record(interval))]
+	head, parts := fork.draft(first.Head.Absent)
+	head.OpenedMs = c.ProposedMs
+	for i := range parts {
+		parts[i].Commitment = c.CommitmentOf(parts[i].Region, first.Parts[i].Commitment)
+	}
+	for _, change := range alter {
+		change(head, parts)
+	}
+	head.Parts = dispatch.PartsTree(parts).Root()
+	o := fork.Commit(&signed.Outcome{Head: head, Parts: parts, Seal: fork.Seal(head), Voters: head.Roster})
+	return &signed.Revision{Rerun: signed.Rerun{Correction: c, After: after, Outcome: *o}}
+}
+
+// Agree returns a draft with the consents of these regions, and no others.
+func (p *Pool) Agree(draft *signed.Revision, regions ...int) *signed.Revision {
+	v := &signed.Revision{Rerun: draft.Rerun}
+	for _, region := range regions {
+		v.Add(must(v.Consent(p.Pool, region, p.keys[pool.Agent(region)])))
+	}
+	return v
+}
+
+// Revise returns a revision of a saved interval, with just enough consents.
+func (p *Pool) Revise(interval uint64) *signed.Revision {
+	var regions []int
+	for _, m := range p.Pool.Current().Agents[:p.Pool.Current().ConsentsNeeded()] {
+		regions = append(regions, m.Party.ID)
+	}
+	return p.Agree(p.DraftOf(interval), regions...)
+}

@@ -1,0 +1,155 @@
+package signed
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Revision is a rerun whose figures the operators have agreed to settle on. Until it has their consents it is a draft.
+// It changes no dispatch, and is not in the chain.
+type Revision struct {
+	Rerun
+	// Consents sign its digest, with the keys of the correction's roster. They are sorted by region.
+	Consents []pool.Consent
+}
+
+// Digest names the first dispatch and the figures. Through their roster it also covers the correction, and the try.
+func (v *Revision) Digest() pool.Hash {
+	return pool.Digest("revision", pool.Fields(func(c *wire.Coder) {
+		v.Correction.First.Code(c)
+		new(v.Outcome.Digest()).Code(c)
+	}))
+}
+
+// Verify checks all that can be checked without the first dispatch. BoundTo checks the rest.
+func (v *Revision) Verify(p *pool.Pool) error {
+	if err := v.Rerun.Verify(p); err != nil {
+		return err
+	}
+	now, _ := p.Roster(v.Correction.Roster) // the rerun has been verified under both
+	then, _ := p.Roster(v.Correction.First.Roster)
+	digest, involved := v.Digest(), 0
+	for i, c := range v.Consents {
+		m := now.Member(pool.Agent(c.Region))
+		if m == nil || i > 0 && c.Region <= v.Consents[i-1].Region || !m.Keys.Message.Verify(digest, c.Signature) {
+			return fmt.Errorf("the consent of region %d is repeated or not genuine", c.Region)
+		}
+		if then.Member(m.Party) != nil {
+			involved++
+		}
+	}
+	if len(v.Consents) < now.ConsentsNeeded() {
+		return fmt.Errorf("it has the consent of %d operators and needs %d", len(v.Consents), now.ConsentsNeeded())
+	}
+	// Members that have joined since must not outvote those whose money it moves.
+	if involved < then.ConsentsNeeded() {
+		return fmt.Errorf("it has the consent of %d of the operators of interval %d, and needs %d", involved, v.Interval(), then.ConsentsNeeded())
+	}
+	return nil
+}
+
+// Consent signs a verified draft for a region.
+func (v *Revision) Consent(p *pool.Pool, region int, keys pool.Keyring) (pool.Consent, error) {
+	r, err := p.Roster(v.Correction.Roster)
+	if err != nil {
+		return pool.Consent{}, err
+	}
+	secret := keys.For(r, pool.Agent(region))
+	if secret == nil {
+		return pool.Consent{}, fmt.Errorf("version %d of the pool lists none of these keys for region %d", r.Version, region)
+	}
+	return pool.Consent{Region: region, Signature: secret.Sign(v.Digest())}, nil
+}
+
+// Add records a consent, in place of any earlier one by the same region. It checks nothing.
+func (v *Revision) Add(consent pool.Consent) { v.Consents = withConsent(v.Consents, consent) }
+
+func withConsent(list []pool.Consent, consent pool.Consent) []pool.Consent {
+	list = slices.DeleteFunc(slices.Clone(list), func(c pool.Consent) bool { return c.Region == consent.Region })
+	at, _ := slices.BinarySearchFunc(list, consent.Region, func(c pool.Consent, region int) int { return c.Region - region })
+	return slices.Insert(list, at, consent)
+}
+
+// InPlaceOf returns a verified rerun's figures under the roster of the dispatch with this digest, which it must correct.
+// That roster has the same equipment and market. The result is only to be read: it verifies nowhere.
+func (d *Rerun) InPlaceOf(first pool.Hash) (*Outcome, error) {
+	if first != d.Correction.First.Dispatch {
+		return nil, fmt.Errorf("the revision of interval %d is of another dispatch than the ledger's: there are two histories", d.Interval())
+	}
+	head := *d.Outcome.Head
+	head.Roster = d.Correction.First.Roster
+	return &Outcome{Head: &head, Parts: d.Outcome.Parts}, nil
+}
+
+// ReadRevision verifies the binary form of the revision that has a key.
+func ReadRevision(p *pool.Pool, k RevisionKey, encoding []byte) (*Revision, error) {
+	v := new(Revision)
+	if err := wire.DecodeWithin(encoding, v, limits.ProofLimit(p.Current()).Memory); err != nil {
+		return nil, err
+	}
+	if err := v.Verify(p); err != nil {
+		return nil, err
+	}
+	if v.Key() != k {
+		return nil, errors.New("it is another revision than the one that was asked for")
+	}
+	return v, nil
+}
+
+func (v *Revision) Code(c *wire.Coder) {
+	v.Rerun.Code(c)
+	codeConsents(c, &v.Consents)
+}
+
+func codeConsents(c *wire.Coder, list *[]pool.Consent) {
+	wire.Each(c, list, pool.MaxAgents, func(c *wire.Coder, consent *pool.Consent) {
+		wire.Uint(c, &consent.Region)
+		consent.Signature.Code(c)
+	})
+}
+
+// A RevisionKey names a revision, and ranks it. Of an interval's revisions the one with the highest key is final.
+// That is the one that was solved last, which every covered agent has signed for, so nobody's clock or order of arrival decides.
+type RevisionKey struct {
+	Interval uint64
+	After    uint64 // the binding interval in whose idle time it was solved
+	Digest   pool.Hash
+}
+
+// Key is that of a revision whose rerun has been verified.
+func (v *Revision) Key() RevisionKey { return RevisionKey{v.Interval(), v.After.Interval, v.Digest()} }
+
+// Compare gives the order of keys.
+func (k RevisionKey) Compare(other RevisionKey) int {
+	return cmp.Or(cmp.Compare(k.Interval, other.Interval), cmp.Compare(k.After, other.After), bytes.Compare(k.Digest[:], other.Digest[:]))
+}
+
+func (k RevisionKey) String() string { return fmt.Sprintf("%d-%d-%s", k.Interval, k.After, k.Digest) }
+
+func (k RevisionKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+func (k *RevisionKey) UnmarshalText(text []byte) error {
+	interval, rest, _ := strings.Cut(string(text), "-")
+	after, digest, _ := strings.Cut(rest, "-")
+	k.Interval, _ = strconv.ParseUint(interval, 10, 53) // whatever fails to parse is not written back as it came
+	k.After, _ = strconv.ParseUint(after, 10, 53)
+	if k.Digest.UnmarshalText([]byte(digest)) != nil || k.String() != string(text) {
+		return errors.New("a revision's key is INTERVAL-AFTER-DIGEST")
+	}
+	return nil
+}
+
+func (k *RevisionKey) Code(c *wire.Coder) {
+	wire.Uint(c, &k.Interval)
+	wire.Uint(c, &k.After)
+	k.Digest.Code(c)
+}
