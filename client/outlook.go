@@ -36,12 +36,14 @@ type Advice struct {
 func (a *Advice) Opens() time.Time { return time.UnixMilli(a.OpensMs) }
 
 // Buses has the price that is expected at each, by region and then by number.
-func (a *Advice) Buses() (all []Bus) {
-	for i := range a.signed.Outcome.Parts {
-		part := &a.signed.Outcome.Parts[i]
+func (a *Advice) Buses() []Bus { return busesOf(&a.signed.Outcome) }
+
+func busesOf(o *signed.Outcome) (all []Bus) {
+	for i := range o.Parts {
+		part := &o.Parts[i]
 		for _, b := range part.Outputs.Prices {
 			split, _ := part.Outputs.PartsAt(b.Bus)
-			status := part.StatusOf(b.Bus, a.Interval)
+			status := part.StatusOf(b.Bus, o.Last())
 			all = append(all, Bus{b.Bus, b.LMP, part.Region, status.Status, status.PricedAs, split.Energy, split.Loss})
 		}
 	}

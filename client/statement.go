@@ -23,9 +23,17 @@ type (
 // Statement adds up some intervals, which must all be committed, for one region or, with 0, for all. It verifies
 // every dispatch. A region's load is one line, since only its own agent knows each bus's.
 func (c *Client) Statement(ctx context.Context, region int, from, to uint64) (*Statement, error) {
+	src, err := c.statementSource(ctx, region)
+	if err != nil {
+		return nil, err
+	}
+	return statement.Make(ctx, src, region, from, to)
+}
+
+func (c *Client) statementSource(ctx context.Context, region int) (statement.Source, error) {
 	if region != 0 && len(c.pool.Load().Enrolments(pool.Agent(region))) == 0 { // it may have joined since the client's file was made
 		if err := c.Refresh(ctx); err != nil {
-			return nil, err
+			return statement.Source{}, err
 		}
 	}
 	outcome := func(ctx context.Context, interval uint64) (*signed.Outcome, error) {
@@ -36,10 +44,9 @@ func (c *Client) Statement(ctx context.Context, region int, from, to uint64) (*S
 		list, err := c.Excerpts(ctx, region, from, to)
 		return convert(list, func(e *Excerpt) *document.Excerpt { return e.signed }), err
 	}
-	src := statement.Source{
+	return statement.Source{
 		Pool: func() *pool.Pool { return c.pool.Load() }, Outcome: outcome, Excerpts: excerpts, Workers: min(runtime.GOMAXPROCS(0)+1, 8),
-	}
-	return statement.Make(ctx, src, region, from, to)
+	}, nil
 }
 
 // VerifyInputs checks a file of 'tieline export inputs' against the commitment in the pool's saved dispatch.

@@ -26,7 +26,7 @@ the one before. FOLDER is a replica's folder, its data folder or a backup; the
 replica may be running. With no FOLDER the ledger is read over the API, from any
 replica that has a good copy, or from just the one that --url names.
 
-A folder's vaults and state are read too, and a backup must hold all that was put into it.
+A folder's revisions, vaults and state are read too, and a backup must hold all that was put into it.
 So this tests an agent's backup as well.`,
 		Example: `  tieline audit --pool westmark westmark/replica-1
   tieline audit --pool pool.json --url https://replica-2.example.org --token-file token`,
@@ -131,6 +131,9 @@ func printAudit(out io.Writer, r *audit.Report, last uint64, backupOf string) {
 	fmt.Fprintf(out, "  saved     %d, of which %d with regions absent\n  refused   %d\n", r.Saved, r.Partial, r.Refused)
 	if r.Proofs > 0 {
 		fmt.Fprintf(out, "  proofs    %d\n", r.Proofs)
+	}
+	if r.Revisions > 0 {
+		fmt.Fprintf(out, "  revisions %d\n", r.Revisions)
 	}
 	if r.LostProofs > 0 {
 		fmt.Fprintf(out, "  lost      %d proofs that the ledger names; another replica may hold them\n", r.LostProofs)

@@ -55,6 +55,10 @@ type agentFlags struct{ dir, url string }
 
 func (a *agentFlags) add(f *pflag.FlagSet) {
 	f.StringVar(&a.dir, "agent", "", "the `folder` of your region's agent, which must be running")
+	a.addURL(f)
+}
+
+func (a *agentFlags) addURL(f *pflag.FlagSet) {
 	f.StringVar(&a.url, "agent-url", "", "the `URL` of its API (default: from its config.json)")
 }
 

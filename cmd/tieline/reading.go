@@ -135,6 +135,18 @@ func (r *readingFlags) source(ctx context.Context, dir string) (*audit.Source, e
 	return s, err
 }
 
+// amendedSource is the ledger behind the API, with the amendments that no outcome names yet.
+func (r *readingFlags) amendedSource(ctx context.Context) (*audit.Source, error) {
+	p, c, err := r.connect()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return audit.API(ctx, p, c)
+}
+
 var errNoInterval = errors.New("holds no committed interval: name a replica's folder, its data folder or a backup")
 
 // dataFolder is dir, unless that is a party's folder.

@@ -87,9 +87,12 @@ func (r *rerunFlags) run(cmd *cobra.Command, files []string, out string, printer
 }
 
 func printRerun(out io.Writer, r *rerun.Report) {
-	d, verdict := r.Difference, "has the saved figures"
+	d, verdict, differs := r.Difference, "has the saved figures", "DIFFERS from the saved dispatch"
+	if r.Revised {
+		verdict, differs = "has the revised figures", "DIFFERS from the revised figures"
+	}
 	if !d.Same {
-		verdict = "DIFFERS from the saved dispatch"
+		verdict = differs
 	}
 	fmt.Fprintf(out, "The rerun of interval %d %s. Its largest differences:\n", r.Interval, verdict)
 	gap := func(label string, g rerun.Gap, unit, thing string) {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/node/correcting"
 	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -27,12 +28,14 @@ func verifyCommand() *cobra.Command {
 	var advisory bool
 	cmd := &cobra.Command{
 		Use:   "verify --pool pool.json FILE...",
-		Short: "Check dispatches, refusals, notices, proofs and exported inputs, offline",
+		Short: "Check dispatches, refusals, notices, revisions, proofs and exported inputs, offline",
 		Long: `Check files as the API returned them, against the pool's public keys alone. A
 FILE of - is standard input. Reformatting a file is harmless; changing, adding
 or repeating any value is not. The exit status is 1 unless every file is genuine.
 
-Give a file of 'tieline export inputs' together with the dispatch of its interval.
+Give a revision, or a file of 'tieline export inputs', together with the dispatch of its
+interval. Given all three, the export is held against the revision's figures too. Given the
+proposer's first export and its true inputs, this lists what the correction changed.
 An advisory dispatch is rejected unless you say --advisory.
 
 A notice verifies only until the replicas' keys change: the refusal that follows it
@@ -73,12 +76,16 @@ type verdict struct {
 	Contrast *document.Contrast `json:"contrast,omitempty"`
 	// NeedsRelease names the program that can redo the arithmetic of an old proof. This one checks only its signature.
 	NeedsRelease string `json:"needs_release,omitempty"`
+	// Changes are how a region's true inputs differ from its first, if both exports are given.
+	Changes []correcting.Change `json:"changes,omitempty"`
 
-	outcome  *signed.Outcome // if it is one, and its signatures are genuine
-	notice   *signed.Notice  // likewise
-	bid      *document.Bid   // if it is an export of inputs, which is genuine only once a dispatch bears it out
-	encoding []byte          // of that outcome, whole
-	words    strings.Builder
+	revision  *signed.Revision // if it is one, which is genuine only once a dispatch bears it out
+	corrected bool             // its bid is the true inputs of such a revision
+	outcome   *signed.Outcome  // if it is one, and its signatures are genuine
+	notice    *signed.Notice   // likewise
+	bid       *document.Bid    // if it is an export of inputs, which is genuine only once a dispatch bears it out
+	encoding  []byte           // of that outcome, whole
+	words     strings.Builder
 }
 
 func (v *verdict) say(format string, args ...any) { fmt.Fprintf(&v.words, format+"\n", args...) }
@@ -106,6 +113,7 @@ func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON, advis
 		}
 	}
 	rejectRivals(verdicts)
+	checkRevisions(p, verdicts)
 	checkBids(p, verdicts)
 	failed := 0
 	for _, v := range verdicts {
@@ -146,29 +154,6 @@ func rejectRivals(verdicts []*verdict) {
 	}
 }
 
-// checkBids gives each export of inputs its verdict, by the dispatches that verified beside it.
-func checkBids(p *pool.Pool, verdicts []*verdict) {
-	for _, v := range verdicts {
-		if v.bid == nil {
-			continue
-		}
-		err := fmt.Errorf("give it together with a genuine dispatch of interval %d", v.bid.Interval)
-		for _, other := range verdicts {
-			o := new(signed.Outcome)
-			if other.outcome == nil || other.Interval != v.bid.Interval || wire.Decode(other.encoding, o) != nil {
-				continue
-			}
-			err = v.bid.Check(p, o)
-		}
-		if err != nil {
-			v.reject(err)
-			continue
-		}
-		v.Interval, v.Digest, v.Party = v.bid.Interval, v.bid.Commitment, pool.Agent(v.bid.Region)
-		v.say("all that region %d bid in interval %d, as the dispatch commits to it", v.bid.Region, v.bid.Interval)
-	}
-}
-
 // span is the intervals that a file decides, or zeros.
 func (v *verdict) span() (first, last uint64) {
 	switch {
@@ -204,6 +189,9 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader, advisory bool) (err error
 		return v.proof(p, data)
 	case document.KindInputs:
 		v.bid, err = document.ParseInputs(data)
+		return err
+	case document.KindRevision, document.KindDraft:
+		v.revision, err = document.ReadRevision(p, data)
 		return err
 	case document.KindNotice:
 		return v.readNotice(p, data)

@@ -75,11 +75,16 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 func Confirm(p *pool.Pool, a *pool.Amendment, next *pool.Roster, in io.Reader, out io.Writer) error {
 	var shown Report
 	shown.Amendment(p, a, next)
-	fmt.Fprintf(out, "%s\nA consent cannot be taken back. Type yes to give it: ", shown.String())
+	return AskForConsent(shown.String(), "amendment", in, out)
+}
+
+// AskForConsent does that for anything with a digest, which is of this kind and has been put into words.
+func AskForConsent(shown, kind string, in io.Reader, out io.Writer) error {
+	fmt.Fprintf(out, "%s\nA consent cannot be taken back. Type yes to give it: ", shown)
 	answer, _ := bufio.NewReader(in).ReadString('\n') // no answer is no
 	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 		fmt.Fprintln(out)
-		return errors.New("nothing was signed: answer yes, or add --digest with the digest of the amendment that you have read")
+		return fmt.Errorf("nothing was signed: answer yes, or add --digest with the digest of the %s that you have read", kind)
 	}
 	return nil
 }

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strconv"
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/node/gate"
-	"tieline.dev/tieline/internal/node/web"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
@@ -91,16 +89,9 @@ func writeWork(w http.ResponseWriter, req *http.Request, work func() ([]byte, er
 // amend needs no more than a member's token: the amendment's authority is the
 // consents that it carries.
 func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
-	limited, err := web.Body(w, req, maxAmendmentBytes)
+	body, err := readBody(w, req, "an amendment", maxAmendmentBytes)
 	if err != nil {
-		return badRequest("an amendment has at most %d bytes", maxAmendmentBytes)
-	}
-	if err := gate.Reserve(req.Context()); err != nil {
 		return err
-	}
-	body, err := io.ReadAll(limited)
-	if err != nil {
-		return badRequest("the body cannot be read: %v", err)
 	}
 	a, err := gate.Work(req.Context(), func() (*pool.Amendment, error) {
 		a, err := document.ParseAmendment(body)
@@ -108,7 +99,7 @@ func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
 			return nil, badRequest("the body is not an amendment: %v", err)
 		}
 		if _, err := s.replica.Pool().Amend(a); err != nil {
-			return nil, &failure{http.StatusConflict, "rejected", err.Error()}
+			return nil, rejected(err)
 		}
 		return a, nil
 	})
@@ -136,7 +127,7 @@ func (s *Server) open(w http.ResponseWriter, req *http.Request) error {
 		return &failure{http.StatusConflict, "rejected", "this pool opens its intervals by the clock"}
 	}
 	if err := s.replica.Open(n); err != nil {
-		return &failure{http.StatusConflict, "rejected", err.Error()}
+		return rejected(err)
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"interval": n})
 }

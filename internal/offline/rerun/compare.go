@@ -109,19 +109,14 @@ type Change struct {
 }
 
 // Gain is how much better off the line's owner is.
-func (c Change) Gain() float64 { return cents(c.Dollars - c.Cost) }
+func (c Change) Gain() float64 { return statement.Cents(c.Dollars - c.Cost) }
 
 // A Gain is how much better off a region's units and loads are, and its congestion rent.
 // Total is all three: the fall in what it owes its neighbours, less the rise in the costs of its units and links.
 type Gain struct {
-	Region int     `json:"region"`
-	Units  float64 `json:"units"`
-	Loads  float64 `json:"loads"`
-	Rent   float64 `json:"rent"`
-	Total  float64 `json:"total"`
+	Region int `json:"region"`
+	statement.Gain
 }
-
-func cents(dollars float64) float64 { return math.Round(dollars*100)/100 + 0 }
 
 // Changes lists the lines that differ from one solution to a corrected one, in dollars for the interval.
 func Changes(before, after *Solution) (changes []Change, gains []Gain) {
@@ -141,32 +136,19 @@ func Changes(before, after *Solution) (changes []Change, gains []Gain) {
 		costs, gain := costChanges(before, after, i), Gain{Region: region.ID}
 		for _, item := range slices.SortedFunc(maps.Keys(lines), statement.Item.Compare) {
 			c := lines[item]
-			c.MWh, c.Dollars = math.Round(c.MWh*1000)/1000+0, cents(c.Dollars)
-			c.Cost = cents(costs[[2]int{item.Gen, item.Product}] * hours)
+			c.MWh, c.Dollars = math.Round(c.MWh*1000)/1000+0, statement.Cents(c.Dollars)
+			c.Cost = statement.Cents(costs[[2]int{item.Gen, item.Product}] * hours)
 			if item == rent {
-				c.Cost = cents((after.linksCostPerH(i) - before.linksCostPerH(i)) * hours)
+				c.Cost = statement.Cents((after.linksCostPerH(i) - before.linksCostPerH(i)) * hours)
 			}
 			if c.MWh != 0 || c.Dollars != 0 || c.Cost != 0 {
 				changes = append(changes, c)
-				gain.add(c)
+				gain.Add(c.Kind, c.Gain())
 			}
 		}
 		gains = append(gains, gain)
 	}
 	return changes, gains
-}
-
-func (g *Gain) add(c Change) {
-	switch c.Kind {
-	case statement.Tie, statement.Exchange, statement.Reserve: // that is other regions' money
-	case statement.Unit, statement.Award:
-		g.Units = cents(g.Units + c.Gain())
-	case statement.Rent, statement.Surplus:
-		g.Rent = cents(g.Rent + c.Gain())
-	default:
-		g.Loads = cents(g.Loads + c.Gain())
-	}
-	g.Total = cents(g.Units + g.Loads + g.Rent)
 }
 
 // costChanges has, by unit and then by product or 0 for energy, the rise in $/h in the costs of the region at an index.

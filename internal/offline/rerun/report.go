@@ -25,11 +25,13 @@ type Ledger func(ctx context.Context, interval uint64) (*pool.Pool, *signed.Outc
 
 // Load reads exports, and perhaps dispatches, from files. The interval is that of the newest export.
 // The ledger is asked for that interval's dispatch, the one before, and that of each held bid with losses, unless they are among the files.
+// If a draft or a revision is among them, its figures take the place of that interval's dispatch.
 func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Case, error) {
 	var bids []*document.Bid
 	var interval uint64
 	given := map[pool.Hash]*signed.Outcome{}
 	var keys []keySource
+	var revision *signed.Revision
 	for _, file := range files {
 		if source, err := readKeySource(file); err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
@@ -37,14 +39,20 @@ func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Ca
 			keys = append(keys, source)
 			continue
 		}
-		bid, o, err := readFile(p, file)
-		switch {
-		case err != nil:
+		read, err := readFile(p, file)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
-		case bid != nil:
-			bids, interval = append(bids, bid), max(interval, bid.Interval)
-		default:
-			given[o.Digest()] = o
+		}
+		switch read := read.(type) {
+		case *document.Bid:
+			bids, interval = append(bids, read), max(interval, read.Interval)
+		case *document.Verified:
+			given[read.Outcome.Digest()] = read.Outcome
+		case *signed.Revision:
+			if revision != nil {
+				return nil, fmt.Errorf("%s: give only one draft or revision", file)
+			}
+			revision = read
 		}
 	}
 	if len(bids) == 0 {
@@ -77,27 +85,34 @@ func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Ca
 		}
 		n, _ = previous.InForce()
 	}
+	if revision != nil {
+		if err := revision.BoundTo(p, saved); err != nil {
+			return nil, err
+		}
+		saved, _ = revision.InPlaceOf(saved.Digest()) // it is bound to that
+	}
 	c, err := NewCase(p, saved, previous, bids, get)
 	if err == nil {
-		c.keys = keys
+		c.keys, c.revision = keys, revision
 	}
 	return c, err
 }
 
-func readFile(p *pool.Pool, file string) (*document.Bid, *signed.Outcome, error) {
+// readFile returns a bid, an outcome, a draft or a revision.
+func readFile(p *pool.Pool, file string) (any, error) {
 	data, err := plaintext.ReadFile(file)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if kind, _ := document.Kind(data); kind == document.KindInputs {
-		bid, err := document.ParseInputs(data)
-		return bid, nil, err
+	switch kind, _ := document.Kind(data); kind {
+	case document.KindInputs:
+		return document.ParseInputs(data)
+	case document.KindDraft:
+		return document.ReadDraft(p, data)
+	case document.KindRevision:
+		return document.ReadRevision(p, data)
 	}
-	read, err := document.ReadOutcome(p, data)
-	if err != nil {
-		return nil, nil, err
-	}
-	return nil, read.Outcome, nil
+	return document.ReadOutcome(p, data)
 }
 
 // CorrectedBy applies corrections that are each written REGION=FILE. The file is a body for the agent's API.
@@ -125,7 +140,8 @@ func (c *Case) CorrectedBy(corrections []string) (*Case, error) {
 // A Report is what a rerun found.
 type Report struct {
 	Interval   uint64     `json:"interval"`
-	Digest     pool.Hash  `json:"digest"` // of the saved dispatch
+	Digest     pool.Hash  `json:"digest"` // of the saved dispatch, or else of the draft or the revision that was given
+	Revised    bool       `json:"revised,omitempty"`
 	Absent     []int      `json:"absent"`
 	Difference Difference `json:"difference"`
 	// These compare the corrected dispatch with the rerun, if there is a correction.
@@ -145,6 +161,9 @@ func Run(ctx context.Context, c *Case, corrections []string, progress Progress) 
 		return nil, err
 	}
 	r := &Report{Interval: c.saved.Last(), Digest: c.saved.Digest(), Absent: append([]int{}, c.saved.Head.Absent...)}
+	if c.revision != nil {
+		r.Digest, r.Revised = c.revision.Digest(), true
+	}
 	r.rerun, err = c.Solve(ctx, func(round int, left model.Residuals) { progress(false, round, left) })
 	if err != nil {
 		return nil, fmt.Errorf("as it was bid, %w", err)

@@ -8,7 +8,6 @@
 package rerun
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -39,8 +38,9 @@ type Case struct {
 	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that asLeft puts back
 	heldIn   map[int][]*dispatch.Head // by held region: a dispatch under the terms of its last bid, and one under each roster since
 
-	pool *pool.Pool
-	keys []keySource
+	pool     *pool.Pool
+	keys     []keySource
+	revision *signed.Revision // whose figures saved has, or nil
 }
 
 // NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
@@ -146,46 +146,20 @@ func hadOtherTerms(p *pool.Pool, r *pool.Roster, region int) bool {
 	return false
 }
 
-// Corrected returns the case with changes to one region's bid. All else stays, its telemetry and its energy too unless that list is empty.
+// Corrected returns the case with changes to one region's bid.
 func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs, error)) (*Case, error) {
 	i, member := c.roster.Index(region)
 	if !member || !c.saved.Head.Covers(region) {
 		return nil, fmt.Errorf("region %d took no part in interval %d, so it has no bid there to correct", region, c.saved.Last())
 	}
 	in, err := changes(c.data[i])
-	if err == nil {
-		settings := c.roster.Settings
-		terms := inputs.Terms{Region: c.data[i], Offers: settings.Offers, Reserves: settings.Market.ReserveRules, NoStores: settings.StoreRules().Check()}
-		err = cmp.Or(refuseEmptyLists(in), inputs.CheckCorrection(terms, c.saved.Last(), in))
-	}
 	if err != nil {
 		return nil, err
 	}
-	if in.Telemetry == nil || len(in.Telemetry) > 0 {
-		in.Telemetry = slices.Concat(c.data[i].Restated().Telemetry, in.Telemetry)
-	}
-	if in.Energy == nil || len(in.Energy) > 0 {
-		in.Energy = slices.Concat(c.data[i].Restated().Energy, in.Energy)
-	}
 	next := *c
 	next.data = slices.Clone(c.data)
-	next.data[i], err = c.data[i].With(in)
-	if err == nil {
-		err = next.data[i].CheckPriced()
-	}
+	next.data[i], err = inputs.Corrected(c.data[i], c.roster.Settings, c.saved.Last(), in)
 	return &next, err
-}
-
-// refuseEmptyLists is for lists that carry over. At an agent an empty one takes back what was given for the interval,
-// but a bid does not say what that was.
-func refuseEmptyLists(in grid.Inputs) error {
-	in.Telemetry, in.Energy = nil, nil
-	for field, list := range reflect.ValueOf(in).Fields() {
-		if !list.IsNil() && list.Len() == 0 {
-			return fmt.Errorf("an empty list of %s takes nothing back in a correction: give the true figures", strings.ToLower(field.Name))
-		}
-	}
-	return nil
 }
 
 // A Solution is a case's dispatch, which nobody has signed.

@@ -133,6 +133,15 @@ func (k RevisionKey) Compare(other RevisionKey) int {
 	return cmp.Or(cmp.Compare(k.Interval, other.Interval), cmp.Compare(k.After, other.After), bytes.Compare(k.Digest[:], other.Digest[:]))
 }
 
+// FinalKey finds an interval's highest key in a rising list.
+func FinalKey(keys []RevisionKey, interval uint64) (k RevisionKey, found bool) {
+	end, _ := slices.BinarySearchFunc(keys, interval+1, func(k RevisionKey, n uint64) int { return cmp.Compare(k.Interval, n) })
+	if end == 0 || keys[end-1].Interval != interval {
+		return k, false
+	}
+	return keys[end-1], true
+}
+
 func (k RevisionKey) String() string { return fmt.Sprintf("%d-%d-%s", k.Interval, k.After, k.Digest) }
 
 func (k RevisionKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }

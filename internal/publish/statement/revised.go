@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"slices"
 
@@ -182,3 +183,28 @@ func (s *Revised) Write(w io.Writer, format tables.Format) error {
 	}
 	return out.Flush()
 }
+
+// A Gain is how much better off a region's units and loads are, and its congestion rent, in dollars. Total is all three.
+type Gain struct {
+	Units float64 `json:"units"`
+	Loads float64 `json:"loads"`
+	Rent  float64 `json:"rent"`
+	Total float64 `json:"total"`
+}
+
+// Add counts what the owner of a line gains.
+func (g *Gain) Add(kind Kind, dollars float64) {
+	switch kind {
+	case Tie, Exchange, Reserve: // that is other regions' money
+	case Unit, Award:
+		g.Units = Cents(g.Units + dollars)
+	case Rent, Surplus:
+		g.Rent = Cents(g.Rent + dollars)
+	default:
+		g.Loads = Cents(g.Loads + dollars)
+	}
+	g.Total = Cents(g.Units + g.Loads + g.Rent)
+}
+
+// Cents rounds dollars to those.
+func Cents(dollars float64) float64 { return math.Round(dollars*100)/100 + 0 }
