@@ -28,7 +28,7 @@ func (p *testPool) misreport(region int, lie attack.Misreport) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	honest := n.outlook.Load()
-	honest.end(errOutlookLeft)
+	honest.end(errRunLeft)
 	time.Sleep(time.Millisecond)
 	core := must(agent.New(agent.Config{
 		Signer: must(signer.NewAgent(signer.Config{ID: region, Pool: honest.Pool, Keys: n.party.Keys, Random: rand.Reader})),
@@ -40,7 +40,7 @@ func (p *testPool) misreport(region int, lie attack.Misreport) {
 		InForce: func(int) *model.Outputs { return &core.Status().Decision.Part.Outputs },
 	}, func(rep *signed.Report, _ *signed.Equivalent) { lie(rep.Round, &rep.Values) })
 
-	n.beginOutlook(p.Context(), honest.Outlook, time.Now(), func(o *outlook) error {
+	n.beginOutlook(n.recess.Load(), honest.runTerms, func(o *secondRun) error {
 		pass := func(in attack.Packet) {
 			for _, out := range impostor.Intercept(in) {
 				if out.To == self {

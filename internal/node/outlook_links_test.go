@@ -55,8 +55,8 @@ func TestAnOutlookThatCannotFinishEndsBeforeTheOpeningOrAtAnAmendment(t *testing
 	fakeclock.Test(t, func(t *testing.T) {
 		p := outlookPool(t, outlookIntervals)
 		p.midOutlook(1)
-		p.agents[1].nodes[0].outlook.Load().end(errOutlookLeft)
-		p.agents[2].nodes[0].outlook.Load().end(errOutlookLeft)
+		p.agents[1].nodes[0].outlook.Load().end(errRunLeft)
+		p.agents[2].nodes[0].outlook.Load().end(errRunLeft)
 		o := p.replicas[1].outlook.Load()
 		<-o.ctx.Done()
 		settings := o.Pool.Current().Settings
@@ -68,7 +68,7 @@ func TestAnOutlookThatCannotFinishEndsBeforeTheOpeningOrAtAnAmendment(t *testing
 		o = p.replicas[1].outlook.Load()
 		check(p.replicas[1].Amend(t.Context(), must(folder.Readmit(p.dir, pool.Agent(4)))))
 		time.Sleep(time.Second)
-		if why := context.Cause(o.ctx); why != errOutlookStale {
+		if why := context.Cause(o.ctx); why != errRunStale {
 			t.Errorf("under a new roster it has ended with %v", why)
 		}
 	})

@@ -43,6 +43,7 @@ type Replica struct {
 	metrics   *replicaMetrics
 	lobby     *transport.Lobby
 	port      *gate.Port
+	standIns  *corrections.StandIns
 
 	networks explain.Archive
 
@@ -61,6 +62,7 @@ type Replica struct {
 	// These belong to the loop.
 	machine  *replica.Replica // nil after a failed write
 	anchored bool             // what the next machine is told: see replica.Config
+	heldUpTo uint64           // see keepStandIns
 	stepping []*call          // wait for this step's write
 	reading  []*call          // wait at the read barrier, in the order of their tickets
 }
@@ -125,6 +127,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if err := r.openRevisions(); err != nil {
 		return err
 	}
+	r.openStandIns(open)
 	r.committed, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
 	if err := r.build(r.now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)

@@ -58,7 +58,7 @@ func New(maxBytes int, watch func(frame []byte, fate Fate)) *Outbox {
 // Push queues a frame. It does not copy it, so the caller must not change it.
 func (o *Outbox) Push(frame []byte, route Route) error {
 	if topic := route.Withdraws; topic != 0 {
-		o.dropAll(Replaced, func(r Route) bool { return r.Topic == topic && r.Advice == route.Advice })
+		o.dropAll(Replaced, func(r Route) bool { return r.Topic == topic && r.Run == route.Run })
 		route.Withdraws = 0
 	}
 	it := &item{frame: frame, route: route}

@@ -27,8 +27,8 @@ type Route struct {
 	Repeat bool
 	// Spare says that the frame will be asked for again, and so may be dropped to keep within SpareBytes.
 	Spare bool
-	// Advice says that the frame is an outlook's: see Route.Advisory.
-	Advice bool
+	// Run, unless it is 0, names the second run whose frame it is: see Route.Second.
+	Run uint64
 	// Series, unless it is zero, says that the frame may be packed.
 	Series Series
 }

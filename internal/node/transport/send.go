@@ -46,11 +46,11 @@ func (l *Link) Commit(interval uint64) {
 	l.outbox.Commit(interval)
 }
 
-// DropAdvice is that of the link's outbox.
-func (l *Link) DropAdvice(interval uint64) {
+// DropSecond is that of the link's outbox.
+func (l *Link) DropSecond(run, interval uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.outbox.DropAdvice(interval)
+	l.outbox.DropSecond(run, interval)
 }
 
 func (l *Link) push(frame []byte, route outbox.Route) error {

@@ -2,6 +2,9 @@ package agent
 
 import (
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
@@ -16,26 +19,44 @@ func (a *Agent) Outlook(inputs func(o signer.Outlook, interval uint64) (data *gr
 	if s == nil {
 		return nil, terms
 	}
-	second, err := New(Config{
-		Signer: s, Random: a.cfg.Random, Shelf: a.cfg.Shelf, UplinkMbitS: a.cfg.UplinkMbitS, PrivateHeadroom: a.cfg.PrivateHeadroom,
-		VaultFiles: vault.NoFiles{}, Stored: notBlank(),
-		Inputs: func(interval uint64) (*grid.Region, uint64) {
-			if interval > terms.Last {
-				return nil, 0
-			}
-			return inputs(terms, interval)
-		},
-	})
+	cfg := a.secondConfig()
+	cfg.Signer = s
+	cfg.Inputs = func(interval uint64) (*grid.Region, uint64) {
+		if interval > terms.Last {
+			return nil, 0
+		}
+		return inputs(terms, interval)
+	}
+	second, err := newSecond(cfg, a.decision, a.dossier.proofs)
 	if err != nil {
 		return nil, terms
 	}
-	second.decision, second.dossier.proofs, second.vault.writing = a.decision, a.dossier.proofs, true
-	second.turns.Follow(a.latest(), &second.out)
-	second.nextInterval()
 	second.line.described, second.line.linesBytes = a.line.described, a.line.linesBytes
 	a.region.sow(second.region)
 	return second, terms
 }
+
+// secondConfig is that of a second agent, but for its signer and its inputs.
+func (a *Agent) secondConfig() Config {
+	return Config{Random: a.cfg.Random, Shelf: a.cfg.Shelf, UplinkMbitS: a.cfg.UplinkMbitS, PrivateHeadroom: a.cfg.PrivateHeadroom, VaultFiles: vault.NoFiles{}}
+}
+
+// newSecond makes an agent that goes on from a verified decision, which may be nil, and bars the replicas that some proofs do.
+func newSecond(cfg Config, from *message.Decision, proofs proofsByReplica) (*Agent, error) {
+	cfg.Stored = notBlank()
+	second, err := New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	second.decision, second.dossier.proofs, second.vault.writing = from, proofs, true
+	if from != nil {
+		second.turns.Follow(from.Latest, &second.out)
+	}
+	second.nextInterval()
+	return second, nil
+}
+
+type proofsByReplica = [pool.MaxReplicas + 1]*signed.Proof
 
 // notBlank is the store of an agent that cannot have forgotten a vote.
 func notBlank() map[string][]byte { return map[string][]byte{blankKey: encodeBlank(false)} }

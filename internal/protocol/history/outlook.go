@@ -17,10 +17,31 @@ func (s *DispatchStore) Copy() *DispatchStore {
 	}
 }
 
-// A ShortLedger is that of an outlook: its base, and the advisory outcomes. It is kept only in memory.
+// A ShortLedger is that of a second run: what it goes on from, and its own outcomes. It is kept only in memory.
 type ShortLedger struct {
 	mu      sync.Mutex
 	entries []machine.Entry
+}
+
+// EndingWith returns one that has the outcome of an interval, which may be 0, and the dispatch that was then in force.
+func EndingWith(whole Ledger, interval uint64) (*ShortLedger, error) {
+	l := new(ShortLedger)
+	for interval != 0 {
+		entry, err := whole.Get(interval)
+		if err != nil {
+			return nil, err
+		}
+		record, err := machine.ReadRecord(entry.Data)
+		if err != nil {
+			return nil, err
+		}
+		l.entries = append([]machine.Entry{entry}, l.entries...)
+		if record.Outcome.Saved() {
+			break
+		}
+		interval = record.Outcome.Refusal.InForce
+	}
+	return l, nil
 }
 
 // Append adds entries that follow the last.
@@ -30,10 +51,13 @@ func (l *ShortLedger) Append(entries ...machine.Entry) {
 	l.entries = append(l.entries, entries...)
 }
 
-// Last implements Ledger. The ledger must have its base.
+// Last implements Ledger.
 func (l *ShortLedger) Last() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.entries) == 0 {
+		return 0
+	}
 	return l.entries[len(l.entries)-1].Last
 }
 
@@ -46,5 +70,5 @@ func (l *ShortLedger) Get(interval uint64) (machine.Entry, error) {
 			return e, nil
 		}
 	}
-	return machine.Entry{}, errors.New("the outlook has no such interval")
+	return machine.Entry{}, errors.New("the second run has no such interval")
 }

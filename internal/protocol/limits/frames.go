@@ -82,3 +82,6 @@ func QueueBytes(r *pool.Roster) int { return 8 * Ceiling(&r.Extents) }
 // the largest proof beside a batch of history and one of reports. If an honest sender ever needs
 // more, it loses the proof or the history, and both are sent again.
 func UnfinishedBytes(r *pool.Roster) int { return ProofLimit(r).Bytes + FetchBytes + 2*BatchBytes }
+
+// MaxCorrectionReason is how many bytes the reason for a correction may have.
+const MaxCorrectionReason = 1024

@@ -40,7 +40,7 @@ func (p *Pool) Advisory(b Base) (*Pool, error) {
 	if binding.Settings.Outlook == 0 || binding.IsSecondRun() {
 		return nil, fmt.Errorf("version %d of the pool has no outlook", binding.Version)
 	}
-	second := p.fork(binding, b.Digest(), b.Interval+1, binding.Settings.idleEnds(b.Interval+1))
+	second := p.fork(binding, b.Digest(), b.Interval+1, binding.Settings.IdleEnds(b.Interval+1))
 	second.Current().Settings.MaxAbsent = MaxAgents
 	return second, nil
 }

@@ -46,10 +46,15 @@ func (p *Pool) Rerun(t RerunTerms) (*Pool, error) {
 	if t.After.Interval < t.First.Interval {
 		return nil, fmt.Errorf("interval %d cannot be solved again before it is saved", t.First.Interval)
 	}
-	second := p.fork(then, t.Digest(), t.First.Interval, now.Settings.idleEnds(t.After.Interval+1))
+	second := p.fork(then, t.Digest(), t.First.Interval, now.Settings.IdleEnds(t.After.Interval+1))
 	r := second.Current()
 	r.second.reruns, r.second.absent, r.Settings.MaxAbsent = true, t.Absent, len(t.Absent)
 	r.takeKeys(now)
+	for i, binding := range second.rosters[:then.Version] {
+		superseded := *binding
+		superseded.second.supersededFrom, superseded.memos = t.First.Interval, r.memos // which recall no check from the binding run
+		second.rosters[i] = &superseded
+	}
 	return second, nil
 }
 
@@ -84,6 +89,12 @@ func (r *Roster) takeKeys(other *Roster) {
 			list[i], r.byLink[rekeyed.Keys.Link], r.messageKeys[rekeyed.Keys.Message] = &rekeyed, &rekeyed, true
 		}
 	}
+}
+
+// IsSupersededIn reports whether the roster is a binding one as a rerun sees it, and an interval is the rerun's or later.
+// What the binding run has signed for those must not count there, or anyone could end a rerun by showing it the first dispatch.
+func (r *Roster) IsSupersededIn(interval uint64) bool {
+	return r.second.supersededFrom != 0 && interval >= r.second.supersededFrom
 }
 
 // IsRerun reports whether the roster is that of a rerun.

@@ -19,6 +19,8 @@ type secondRun struct {
 	ends   time.Time
 	reruns bool
 	absent []int // from the dispatch that it reruns
+	// supersededFrom is for a binding roster in a rerun's pool: the first interval for which it counts no more.
+	supersededFrom uint64
 }
 
 // fork returns the pool as it was up to a roster, and then a second run's. The caller may still change that one.
@@ -46,7 +48,7 @@ func (r *Roster) Ends() time.Time { return r.second.ends }
 // 30 s, in which the slowest line drains all that a link can have in flight.
 const quietShare = 10
 
-// idleEnds is when the idle time before an interval is over.
-func (s Settings) idleEnds(interval uint64) time.Time {
+// IdleEnds is when the idle time before an interval is over.
+func (s Settings) IdleEnds(interval uint64) time.Time {
 	return s.Opening(interval).Add(-time.Duration(s.PeriodMs) * time.Millisecond / quietShare)
 }

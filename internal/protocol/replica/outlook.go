@@ -48,21 +48,13 @@ func (r *Replica) Outlook(random io.Reader) *Outlook {
 // IsOpen reports whether the replica has an interval under way, by its own clock or by the agents' reports.
 func (r *Replica) IsOpen() bool { return r.it.opening.open || r.it.register.Opened() }
 
-// ErrNeedsCentralSolve is why an outlook ends early, if the rounds cannot finish one of its intervals.
-var ErrNeedsCentralSolve = errors.New("an interval needs a central solve, which an outlook never has")
+// ErrNeedsCentralSolve is why a second run ends early, if the rounds cannot finish one of its intervals.
+var ErrNeedsCentralSolve = errors.New("an interval needs a central solve, which a second run never has")
 
 // Start makes the second replica, on a ledger that ends with the base. The machine's jobs call stuck, if it could
 // only go on by asking for the regions' data. What it asks to have stored is of no use afterwards.
 func (o *Outlook) Start(ledger history.Ledger, stuck func(error)) (*Replica, error) {
-	solve := func(solver *coordinator.Solver, inputs []model.Input) (*model.Update, error) {
-		update, err := solver.Solve(inputs)
-		if err == nil && update.Slices[0].Disclose {
-			stuck(ErrNeedsCentralSolve)
-			return nil, ErrNeedsCentralSolve
-		}
-		return update, err
-	}
-	r, err := New(Config{Signer: o.signer, Stored: Founded(), History: ledger, VaultFiles: vault.NoFiles{}, Solve: solve})
+	r, err := newSecond(o.signer, ledger, stuck)
 	if err != nil {
 		return nil, err
 	}
@@ -74,17 +66,31 @@ func (o *Outlook) Start(ledger history.Ledger, stuck func(error)) (*Replica, err
 	return r, nil
 }
 
+// newSecond makes a replica that writes nothing down, and never asks for a central solve.
+func newSecond(s *signer.Replica, ledger history.Ledger, stuck func(error)) (*Replica, error) {
+	solve := func(solver *coordinator.Solver, inputs []model.Input) (*model.Update, error) {
+		update, err := solver.Solve(inputs)
+		if err == nil && update.Slices[0].Disclose {
+			stuck(ErrNeedsCentralSolve)
+			return nil, ErrNeedsCentralSolve
+		}
+		return update, err
+	}
+	return New(Config{Signer: s, Stored: Founded(), History: ledger, VaultFiles: vault.NoFiles{}, Solve: solve})
+}
+
 // Abandon ends the second replica's solve, if one is under way. Any goroutine may call it.
 func (o *Outlook) Abandon() { o.solver.Abandon() }
 
 // keepOut begins an advisory interval without the regions that the dispatch before it went without. So one that stalls
-// costs an outlook the patience only once. Every replica goes by the same dispatch.
+// costs an outlook the patience only once. A rerun begins without those that its first dispatch did.
 func (r *Replica) keepOut() {
-	if !r.it.roster.IsAdvisory() || r.chain.Head() == nil {
-		return
+	absent, why := r.it.roster.AbsentAtFirst(), "the dispatch that is corrected went without it"
+	if r.it.roster.IsAdvisory() && r.chain.Head() != nil {
+		absent, why = r.chain.Head().Absent, "the dispatch before this advisory one went without it"
 	}
-	for _, region := range r.chain.Head().Absent {
+	for _, region := range absent {
 		index, _ := r.it.roster.Index(region)
-		r.it.register.Fault(index, "the dispatch before this advisory one went without it", r.clock.Running)
+		r.it.register.Fault(index, why, r.clock.Running)
 	}
 }

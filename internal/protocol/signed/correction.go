@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // MaxCorrectionReason is in bytes.
-const MaxCorrectionReason = 1024
+const MaxCorrectionReason = limits.MaxCorrectionReason
 
 // A Correction is an operator's proposal to solve a saved interval again, with other inputs for its own region.
 // It holds only a commitment to those. Its JSON is the file that goes round the operators.
@@ -59,6 +61,9 @@ func (c *Correction) VerifyProposed(p *pool.Pool) error {
 		return fmt.Errorf("a correction needs a reason, of at most %d bytes of UTF-8", MaxCorrectionReason)
 	case c.Region <= 0 || c.ProposedMs <= 0 || c.Commitment.IsZero():
 		return errors.New("a correction needs a region, a time and a commitment to inputs")
+	}
+	if err := bounds.Check(p, c); err != nil {
+		return err
 	}
 	digest, proposed := c.Digest(), false
 	for i, leave := range c.Leaves {

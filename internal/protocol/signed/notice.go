@@ -80,7 +80,7 @@ func (l *Lapse) verifyWhole(p *pool.Pool, digest pool.Hash, signatures []Receipt
 	switch {
 	case err != nil:
 		return err
-	case l.Last < l.First || l.InForce >= l.First:
+	case l.Last < l.First || l.InForce >= l.First || r.IsSupersededIn(l.Last):
 		return errors.New("its intervals are out of order")
 	case !r.HasTurn(l.Turn):
 		return errors.New("its turn does not belong to its roster's keys")

@@ -18,7 +18,7 @@ import (
 // An outlook's signer signs only what names its roster, and never a report that discloses a region's data.
 
 // ErrAdvisory refuses what has no place in an outlook.
-const ErrAdvisory Refusal = "an outlook has no central solve, and no detours"
+const ErrAdvisory Refusal = "a second run has no central solve, and no detours"
 
 // An Outlook is the terms of one.
 type Outlook struct {
@@ -31,18 +31,25 @@ type Outlook struct {
 type outlookGate struct {
 	// foundUpTo is the newest interval that may have been committed when the party rejoined.
 	foundUpTo uint64
-	open      bool        // the newest outcome may yet have an outlook
+	open      bool        // the newest outcome may have second runs
 	sealed    []pool.Hash // the dispatches of the open interval that an agent has sealed
+	// These are the newest outcomes for which the signer has been asked for an outlook, and for reruns.
+	outlookAfter, rerunsAfter uint64
+}
+
+// idleOnce reports whether second runs may follow the newest outcome, and it is after the one that was last asked about.
+func (s *Signer) idleOnce(asked *uint64) bool {
+	again := *asked == s.latest.Last()
+	*asked = s.latest.Last()
+	return !again && s.gate.open && s.latest.Saved() && s.latest.Head.Roster == s.roster().Hash
 }
 
 // outlook returns the terms of the one that follows the newest outcome, and its signer's Config. It reports true at most once.
 func (s *Signer) outlook(random io.Reader) (Outlook, Config, bool) {
-	open, roster := s.gate.open, s.roster()
-	s.gate.open = false
-	if !open || !s.latest.Saved() || s.latest.Head.Roster != roster.Hash {
+	if !s.idleOnce(&s.gate.outlookAfter) {
 		return Outlook{}, Config{}, false
 	}
-	o := Outlook{Base: pool.Base{Roster: roster.Hash, Interval: s.latest.Last(), Dispatch: s.latest.Digest()}}
+	o, roster := Outlook{Base: s.latest.Base()}, s.roster()
 	o.Last = o.Base.Interval + uint64(roster.Settings.Outlook)
 	for s.pool.At(o.Last).Current() != roster { // an amendment is scheduled, for later than the open interval
 		o.Last--
