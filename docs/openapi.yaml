@@ -375,12 +375,7 @@ paths:
                 required: [kind, base, figures]
                 properties:
                   kind: {type: string, enum: [advisory]}
-                  base:
-                    type: object
-                    description: The saved dispatch that the outlook follows.
-                    additionalProperties: false
-                    required: [roster, interval, dispatch]
-                    properties: {roster: {$ref: "#/components/schemas/Hash"}, interval: {$ref: "#/components/schemas/Interval"}, dispatch: {$ref: "#/components/schemas/Hash"}}
+                  base: {$ref: "#/components/schemas/Base"}
                   figures: {type: object, description: "The fields of a `Dispatch`, but its `kind` is `advisory`, and `opened_ms` is when it was solved."}
         default: {$ref: "#/components/responses/Error"}
 
@@ -534,6 +529,105 @@ paths:
         "200":
           description: This replica has adopted it, and a majority of the replicas, with this one, say that they hold this version.
           content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/corrections:
+    post:
+      operationId: correct
+      summary: Submit a correction that has a quorum's leave
+      description: >-
+        The pool solves its interval again after a saved dispatch: see `docs/corrections.md`. The replica keeps it only in memory.
+        Repeating this begins its tries again. One that does not verify, or has lapsed, gets 409. It takes the same token as an amendment.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Correction"}}}}
+      responses:
+        "200":
+          description: It is on this replica's docket.
+          content: {application/json: {schema: {type: object, required: [digest], properties: {digest: {$ref: "#/components/schemas/Hash"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/corrections/{digest}:
+    get:
+      operationId: getCorrection
+      summary: How far a correction has come, by this replica's word
+      parameters: [{name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}]
+      responses:
+        "200":
+          description: If it is neither drafted nor waiting, the replica has given up.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [drafted, waiting, tries]
+                properties:
+                  drafted: {type: boolean}
+                  waiting: {type: boolean}
+                  tries: {type: integer}
+                  trouble: {type: string, description: Why the last try gave no draft.}
+                  awaited: {type: array, items: {type: integer}, description: The regions that were not heard in it.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/corrections/{digest}/draft:
+    get:
+      operationId: getDraft
+      summary: A correction's draft, which binds nobody
+      parameters: [{name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}]
+      responses:
+        "200":
+          description: Its `kind` is `draft`, and it has no `consents`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/revisions:
+    get:
+      operationId: getRevisions
+      summary: The keys of this replica's revisions, a page at a time
+      description: >-
+        Of one interval's, the last is final. Each saved revision is on a majority of the replicas, so put a majority's lists together.
+        A replica that may lack one, as just after a start, answers 503 with the code `recovering`. A console has no revisions, and answers 404.
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/RevisionKey"}, description: The last key of the page before.}
+      responses:
+        "200":
+          description: In rising order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [revisions, more]
+                properties:
+                  revisions: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/RevisionKey"}}
+                  more: {type: boolean, description: The page is full.}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: revise
+      summary: Submit a revision that has its consents
+      description: >-
+        One that does not verify, or is of another dispatch, gets 409. So does a new one if the pool has been amended since it was proposed.
+        If the replica has not heard within 10 s that a majority hold it, it answers 503 with the code `not_spread`, though it keeps it and goes on spreading it.
+        Repeating this is harmless. It takes the same token as an amendment.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
+      responses:
+        "200":
+          description: It is on this replica's disk, and a majority of the replicas, with this one, say that they hold it.
+          content: {application/json: {schema: {type: object, required: [key], properties: {key: {$ref: "#/components/schemas/RevisionKey"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/revisions/{key}:
+    get:
+      operationId: getRevision
+      summary: One revision, with its signatures
+      description: >-
+        `tieline verify` checks the body as it is, together with the first dispatch. With `Accept: application/octet-stream`,
+        it is the binary form of `docs/formats.md#revisions`.
+      parameters: [{name: key, in: path, required: true, schema: {$ref: "#/components/schemas/RevisionKey"}}]
+      responses:
+        "200":
+          description: It is for settlement, and has no set points to follow.
+          content:
+            application/octet-stream: {}
+            application/json: {schema: {$ref: "#/components/schemas/Revision"}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/intervals/{n}/open:
@@ -1357,6 +1451,52 @@ components:
                   price: {type: number, description: Minus the shadow price times the shift factor.}
                   flow_mw: {type: number, description: "From→to, and after the loss of any `contingency`."}
                   limit_mw: {type: number, description: "The rating, the emergency rating, or the interface's limit that binds."}
+
+    Base:
+      type: object
+      description: Names a saved dispatch, such as the one that an outlook follows.
+      additionalProperties: false
+      required: [roster, interval, dispatch]
+      properties: {roster: {$ref: "#/components/schemas/Hash"}, interval: {$ref: "#/components/schemas/Interval"}, dispatch: {$ref: "#/components/schemas/Hash"}}
+
+    OperatorSignatures:
+      type: array
+      description: By rising region.
+      items:
+        type: object
+        additionalProperties: false
+        required: [region, signature]
+        properties: {region: {type: integer}, signature: {type: string, pattern: "^[0-9a-f]{128}$"}}
+
+    Correction:
+      type: object
+      additionalProperties: false
+      required: [roster, first, region, inputs_commitment, reason, proposed_ms, leaves]
+      properties:
+        roster: {$ref: "#/components/schemas/Hash"}
+        first: {$ref: "#/components/schemas/Base"}
+        region: {type: integer, description: That proposes it. Only its inputs differ.}
+        inputs_commitment: {$ref: "#/components/schemas/Hash"}
+        reason: {type: string}
+        proposed_ms: {type: integer}
+        leaves: {$ref: "#/components/schemas/OperatorSignatures"}
+
+    RevisionKey:
+      type: string
+      description: Its interval, the interval after which it was solved, and its digest. Keys are ordered by those in turn.
+      pattern: "^[0-9]+-[0-9]+-[0-9a-f]{64}$"
+
+    Revision:
+      type: object
+      additionalProperties: false
+      required: [kind, digest, correction, after, figures]
+      properties:
+        kind: {type: string, enum: [revision, draft]}
+        digest: {$ref: "#/components/schemas/Hash"}
+        correction: {$ref: "#/components/schemas/Correction"}
+        after: {$ref: "#/components/schemas/Base"}
+        consents: {$ref: "#/components/schemas/OperatorSignatures"}
+        figures: {type: object, description: "The fields of a `Dispatch`, but its `kind` is `rerun`, and `opened_ms` is when it was solved."}
 
     Amendment:
       type: object

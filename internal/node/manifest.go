@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/revisions"
 	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/vault"
@@ -18,14 +20,15 @@ import (
 // A manifest is what a backup's store holds: the party's state, and what else is in the backup. It is written
 // last, so it shows that the backup was finished. Nothing else can mend it once the party is lost, so it is kept twice.
 type manifest struct {
-	state   map[string][]byte
-	owner   string           // the party and its pool; empty if the folder is no backup
-	last    uint64           // of the ledger; 0 in a backup of format 3 or earlier
-	entries volumes.Contents // of the vaults; nil in such a backup
-	damaged bool             // a copy of the manifest is
+	state     map[string][]byte
+	owner     string           // the party and its pool; empty if the folder is no backup
+	last      uint64           // of the ledger; 0 in a backup of format 3 or earlier
+	entries   volumes.Contents // of the vaults; nil in such a backup
+	revisions []revisions.Key
+	damaged   bool // a copy of the manifest is
 }
 
-const ownerKey, lastKey, entriesKey = "backup-of", "backup-last", "backup-entries"
+const ownerKey, lastKey, entriesKey, revisionsKey = "backup-of", "backup-last", "backup-entries", "backup-revisions"
 
 func ownerOf(party *folder.Party, p *pool.Pool) string {
 	return fmt.Sprintf("%s of pool %s", party.Copy(), p.Fingerprint())
@@ -38,6 +41,8 @@ func takeManifest(stored map[string][]byte) *manifest {
 		m.last, _ = strconv.ParseUint(string(stored[lastKey]), 10, 64)
 		m.entries = volumes.DecodeContents(encoded)
 	}
+	_ = json.Unmarshal(stored[revisionsKey], &m.revisions) // a backup that has none lists none
+	delete(stored, revisionsKey)
 	delete(stored, ownerKey)
 	delete(stored, lastKey)
 	delete(stored, entriesKey)
@@ -65,6 +70,9 @@ func readManifest(backup disk.FS) (*manifest, error) {
 func (m *manifest) write(backup disk.FS) error {
 	stored := maps.Clone(m.state)
 	stored[ownerKey], stored[lastKey], stored[entriesKey] = []byte(m.owner), fmt.Append(nil, m.last), m.entries.Encode()
+	if len(m.revisions) > 0 {
+		stored[revisionsKey], _ = json.Marshal(m.revisions) // a key always has its text
+	}
 	return errors.Join(disk.ReplaceStore(disk.Spare{FS: backup}, stored), disk.ReplaceStore(backup, stored))
 }
 
@@ -121,6 +129,9 @@ func (m *manifest) check(dir disk.FS, p *pool.Pool) (lacks []error, err error) {
 		return nil, err
 	}
 	if lost := m.intervalsLost(history); lost != nil {
+		lacks = append(lacks, lost)
+	}
+	if lost := revisions.Check(dir, m.revisions); lost != nil {
 		lacks = append(lacks, lost)
 	}
 	intact, expected, err := surveyVaults(dir, p, m.state)

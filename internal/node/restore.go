@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/revisions"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
@@ -52,6 +53,9 @@ func Restore(party *folder.Party, dir string) (last uint64, err error) {
 		return 0, err
 	}
 	if err := errors.Join(ledger.Copy(from, to), copyVaults(from, to)); err != nil {
+		return 0, err
+	}
+	if _, err := revisions.Copy(from, to, m.revisions); err != nil {
 		return 0, err
 	}
 	markRestored(party.Config.Party, m.state)

@@ -8,18 +8,18 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 )
 
-// Copy durably gives a folder each revision that it lacks whole and another has. It returns the keys of all that either lists.
-func Copy(from, to disk.FS) ([]Key, error) {
+// Copy durably gives a folder each revision that it lacks whole and another has. It returns the keys of all that it then lists.
+// One that is whole in neither, though it is listed or expected, gets an empty file. So a replica that is restored knows what it lacks.
+func Copy(from, to disk.FS, expected []Key) ([]Key, error) {
 	source, errSource := Open(from, nil)
 	target, errTarget := Open(to, nil)
 	if err := errors.Join(errSource, errTarget); err != nil {
 		return nil, err
 	}
-	for _, k := range source.keys {
+	for _, k := range slices.Concat(source.keys, expected) {
 		if _, err := target.Encoding(k); err == nil {
 			continue
 		}
-		// A damaged file is copied as an empty one, so that a replica which is restored from it knows what it lacks.
 		encoding, _ := source.Encoding(k)
 		if err := target.write(k, encoding); err != nil {
 			return nil, err

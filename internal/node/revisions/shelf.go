@@ -80,7 +80,7 @@ func (s *Shelf) write(k Key, encoding []byte) error {
 	if err := disk.Replace(s.folder, nameOf(k), disk.AppendChecksum(encoding)); err != nil {
 		return fmt.Errorf("cannot keep the revision of interval %d: %w", k.Interval, err)
 	}
-	s.note(k, false)
+	s.note(k, len(encoding) == 0)
 	return nil
 }
 
