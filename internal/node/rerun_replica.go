@@ -153,7 +153,8 @@ func (r *Replica) summon(s *recess, correction pool.Hash, first *dispatch.Head, 
 	parties := slices.DeleteFunc(slices.Concat(roster.Members(), roster.Standbys), func(m *pool.Member) bool {
 		return m.Party == r.self || then.Member(m.Party.Member()) == nil || !m.Party.IsReplica() && !first.Covers(m.Party.ID)
 	})
-	for pause := limits.Heartbeat; len(parties) > 0 && s.ctx.Err() == nil; pause *= 2 {
+	sleep.For(s.ctx, limits.Retry) // the others would ignore a summons that overtook the dispatch
+	for pause := 2 * limits.Retry; len(parties) > 0 && s.ctx.Err() == nil; pause *= 2 {
 		for _, m := range parties {
 			if l := r.inbox.newestLink(m.Party); l != nil {
 				l.Post(message.Encode(summonses.For(m.Party)), outbox.Route{Lane: outbox.Background, Interval: s.after.Interval + 1})

@@ -103,7 +103,7 @@ func (p *testPool) expectFigures(draft *signed.Rerun, due *signed.Outcome) {
 	}
 }
 
-// rerunHistories each play a pool up to the dispatch that is corrected, and return its interval.
+// rerunHistories say what befalls a pool around the interval that is corrected.
 var rerunHistories = map[string]struct {
 	interval int
 	before   func(p *testPool) // the interval
@@ -114,7 +114,7 @@ var rerunHistories = map[string]struct {
 	"a region was held then": {interval: 2,
 		before: func(p *testPool) { p.await(1); p.stop(pool.Agent(4)) },
 		after:  func(p *testPool) { p.start(pool.Agent(4)); p.await(3) }},
-	"a region was held then, and is still away, and two replicas have lost their disks": {interval: 2,
+	"a region was held then, is away now, and two replicas have lost their disks": {interval: 2,
 		before: func(p *testPool) { p.await(1); p.stop(pool.Agent(4)) },
 		after: func(p *testPool) {
 			p.start(pool.Agent(4))

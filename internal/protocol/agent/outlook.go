@@ -3,8 +3,6 @@ package agent
 import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/message"
-	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
@@ -27,10 +25,11 @@ func (a *Agent) Outlook(inputs func(o signer.Outlook, interval uint64) (data *gr
 		}
 		return inputs(terms, interval)
 	}
-	second, err := newSecond(cfg, a.decision, a.dossier.proofs)
+	second, err := NewSecond(cfg, a.decision)
 	if err != nil {
 		return nil, terms
 	}
+	second.dossier.proofs = a.dossier.proofs
 	second.line.described, second.line.linesBytes = a.line.described, a.line.linesBytes
 	a.region.sow(second.region)
 	return second, terms
@@ -41,22 +40,20 @@ func (a *Agent) secondConfig() Config {
 	return Config{Random: a.cfg.Random, Shelf: a.cfg.Shelf, UplinkMbitS: a.cfg.UplinkMbitS, PrivateHeadroom: a.cfg.PrivateHeadroom, VaultFiles: vault.NoFiles{}}
 }
 
-// newSecond makes an agent that goes on from a verified decision, which may be nil, and bars the replicas that some proofs do.
-func newSecond(cfg Config, from *message.Decision, proofs proofsByReplica) (*Agent, error) {
+// NewSecond makes the agent of a second run. It goes on from a verified decision, which may be nil, and has no vault.
+func NewSecond(cfg Config, from *message.Decision) (*Agent, error) {
 	cfg.Stored = notBlank()
 	second, err := New(cfg)
 	if err != nil {
 		return nil, err
 	}
-	second.decision, second.dossier.proofs, second.vault.writing = from, proofs, true
+	second.decision, second.vault.writing = from, true
 	if from != nil {
 		second.turns.Follow(from.Latest, &second.out)
 	}
 	second.nextInterval()
 	return second, nil
 }
-
-type proofsByReplica = [pool.MaxReplicas + 1]*signed.Proof
 
 // notBlank is the store of an agent that cannot have forgotten a vote.
 func notBlank() map[string][]byte { return map[string][]byte{blankKey: encodeBlank(false)} }

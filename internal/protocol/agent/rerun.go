@@ -17,7 +17,7 @@ type Reruns struct {
 	*signer.Reruns
 	region int
 	cfg    Config
-	proofs proofsByReplica
+	proofs [pool.MaxReplicas + 1]*signed.Proof // as in the dossier
 }
 
 // Reruns returns those that may follow a step, or nil. It returns them once for each dispatch that the agent has sealed.
@@ -29,8 +29,8 @@ func (a *Agent) Reruns() *Reruns {
 	return &Reruns{signers, a.self.ID, a.secondConfig(), a.dossier.proofs}
 }
 
-// Called checks a summons, and returns the region's part of the dispatch that is to be corrected. That is nil if it did not bid.
-func (g *Reruns) Called(s *message.Summons) (*dispatch.Part, error) {
+// called checks a summons, and returns the region's part of the dispatch that is to be corrected. That is nil if it did not bid.
+func (g *Reruns) called(s *message.Summons) (*dispatch.Part, error) {
 	if err := s.Correction.Verify(g.Pool); err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (g *Reruns) Called(s *message.Summons) (*dispatch.Part, error) {
 // Start makes the second agent for a summons. open returns the region's data in the bid that has a commitment.
 // The agent is nil if the region did not bid in that interval. What it asks to have stored is of no use afterwards.
 func (g *Reruns) Start(s *message.Summons, open func(first *dispatch.Part, commitment pool.Hash) (*grid.Region, error)) (*Agent, error) {
-	part, err := g.Called(s)
+	part, err := g.called(s)
 	if part == nil {
 		return nil, err
 	}
@@ -85,5 +85,9 @@ func (g *Reruns) Start(s *message.Summons, open func(first *dispatch.Part, commi
 		}
 		return data, part.Inputs
 	}
-	return newSecond(cfg, s.Before, g.proofs)
+	second, err := NewSecond(cfg, s.Before)
+	if err == nil {
+		second.dossier.proofs = g.proofs
+	}
+	return second, err
 }

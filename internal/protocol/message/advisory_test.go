@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnOutlookCarriesNoStandInToAnAgent(t *testing.T) {
-	p := pooltest.New(4, 1).WithOutlook(1)
+	p := pooltest.New(4, 2).WithOutlook(1)
 	r := p.Outlook(p.Save()).Pool.Current()
 	if message.HasPlaceIn(r, new(dispatch.AuditRequest)) || message.HasPlaceIn(r, new(dispatch.AuditReply)) {
 		t.Error("an audit has a place in an outlook")

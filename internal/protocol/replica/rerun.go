@@ -43,6 +43,7 @@ func (g *Reruns) Start(c *signed.Correction, first *signed.Outcome, ledger histo
 		return nil, nil, err
 	}
 	*r.evidenceStore, r.self.standInKeys = *g.evidenceStore.Copy(r.it.roster), maps.Clone(g.standInKeys)
+	r.worker.solver = r.worker.solver.Offshoot(r.it.roster.Settings.Market)
 	for digest, standIn := range held {
 		if err := r.dispatchStore.PutStandIn(digest, standIn); err != nil {
 			return nil, nil, err
