@@ -25,7 +25,7 @@ import (
 
 func verifyCommand() *cobra.Command {
 	var flags readingFlags
-	var advisory bool
+	var takes wanted
 	cmd := &cobra.Command{
 		Use:   "verify --pool pool.json FILE...",
 		Short: "Check dispatches, refusals, notices, revisions, proofs and exported inputs, offline",
@@ -36,7 +36,7 @@ or repeating any value is not. The exit status is 1 unless every file is genuine
 Give a revision, or a file of 'tieline export inputs', together with the dispatch of its
 interval. Given all three, the export is held against the revision's figures too. Given the
 proposer's first export and its true inputs, this lists what the correction changed.
-An advisory dispatch is rejected unless you say --advisory.
+An advisory dispatch is rejected unless you say --advisory, and a draft unless you say --draft.
 
 A notice verifies only until the replicas' keys change: the refusal that follows it
 is the lasting record. Before format 3 the replicas could sign a refusal alone. Unless
@@ -53,14 +53,20 @@ Once pool.json has the switch to format 5, that must list the accused's key as c
 			if err != nil {
 				return err
 			}
-			return verifyFiles(cmd, p, files, flags.json, advisory)
+			return verifyFiles(cmd, p, files, flags.json, takes)
 		},
 	}
 	flags.addOffline(cmd.Flags())
 	// --advisory is off so that no script which acts on what verifies can be handed advice. See journal/decisions/outlook-in-and-out.md.
-	cmd.Flags().BoolVar(&advisory, "advisory", false, "check advisory dispatches of an outlook, and take nothing else")
+	cmd.Flags().BoolVar(&takes.advice, "advisory", false, "check advisory dispatches of an outlook, and take nothing else")
+	// --draft is off for the same reason. See journal/decisions/revisions.md.
+	cmd.Flags().BoolVar(&takes.drafts, "draft", false, "check the drafts of corrections, in place of revisions")
+	cmd.MarkFlagsMutuallyExclusive("advisory", "draft")
 	return cmd
 }
+
+// wanted says which documents that bind nobody are asked for.
+type wanted struct{ advice, drafts bool }
 
 // A verdict is what became of one file.
 type verdict struct {
@@ -95,12 +101,12 @@ func (v *verdict) reject(err error) {
 	v.say("REJECTED: %s", v.Error)
 }
 
-func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON, advisory bool) error {
+func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool, takes wanted) error {
 	var verdicts []*verdict
 	var outcomes []*signed.Outcome
 	for _, file := range files {
 		v := &verdict{File: file, Genuine: true}
-		if err := v.check(p, cmd.InOrStdin(), advisory); err != nil {
+		if err := v.check(p, cmd.InOrStdin(), takes); err != nil {
 			v.reject(err)
 		} else if v.outcome != nil {
 			outcomes = append(outcomes, v.outcome)
@@ -165,7 +171,7 @@ func (v *verdict) span() (first, last uint64) {
 	return 0, 0
 }
 
-func (v *verdict) check(p *pool.Pool, stdin io.Reader, advisory bool) (err error) {
+func (v *verdict) check(p *pool.Pool, stdin io.Reader, takes wanted) (err error) {
 	var data []byte
 	if v.File == "-" {
 		data, err = io.ReadAll(stdin)
@@ -179,7 +185,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader, advisory bool) (err error
 	if err != nil {
 		return err
 	}
-	if err := checkWanted(v.Kind, advisory); err != nil {
+	if err := checkWanted(v.Kind, takes.advice); err != nil {
 		return err
 	}
 	switch v.Kind {
@@ -191,7 +197,11 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader, advisory bool) (err error
 		v.bid, err = document.ParseInputs(data)
 		return err
 	case document.KindRevision, document.KindDraft:
-		v.revision, err = document.ReadRevision(p, data)
+		read := document.ReadRevision
+		if takes.drafts {
+			read = document.ReadDraft
+		}
+		v.revision, err = read(p, data)
 		return err
 	case document.KindNotice:
 		return v.readNotice(p, data)

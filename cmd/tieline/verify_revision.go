@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tieline.dev/tieline/internal/node/correcting"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -50,7 +49,11 @@ func checkRevisions(p *pool.Pool, verdicts []*verdict) {
 func (v *verdict) describeRevision(p *pool.Pool, first *signed.Outcome) {
 	r := v.revision
 	v.Interval, v.Digest, v.Party = r.Interval(), r.Digest(), pool.Agent(r.Correction.Region)
-	v.say("a genuine revision of interval %d, solved after interval %d", r.Interval(), r.After.Interval)
+	what := "revision"
+	if len(r.Consents) == 0 {
+		what = "DRAFT, which binds nobody,"
+	}
+	v.say("a genuine %s of interval %d, solved after interval %d", what, r.Interval(), r.After.Interval)
 	printProposal(&v.words, &r.Correction)
 	if was, is := tables.Sum(first.Parts...).Prices, tables.Sum(r.Outcome.Parts...).Prices; was != nil && is != nil {
 		v.say("  prices    from %.2f to %.2f $/MWh, and at first from %.2f to %.2f", is.MinLMP, is.MaxLMP, was.MinLMP, was.MaxLMP)
@@ -88,19 +91,20 @@ func (v *verdict) checkBid(p *pool.Pool, verdicts []*verdict) error {
 	if err != nil {
 		return err
 	}
-	var resting []*verdict
+	var resting, proposing []*verdict
 	for _, other := range verdicts {
 		if other.revision == nil || other.Interval != b.Interval {
 			continue
 		}
-		c := &other.revision.Correction
-		if c.Region != b.Region || c.Commitment == b.Commitment {
-			resting, v.corrected = append(resting, other), v.corrected || c.Region == b.Region
+		if c := &other.revision.Correction; c.Region != b.Region {
+			resting = append(resting, other)
+		} else if c.Commitment == b.Commitment {
+			proposing = append(proposing, other)
 		}
 	}
-	if v.corrected {
-		resting = slices.DeleteFunc(resting, func(other *verdict) bool { return other.revision.Correction.Region != b.Region })
-		v.say("the true inputs of region %d for interval %d, as the revision commits to them", b.Region, b.Interval)
+	if v.corrected = len(proposing) > 0; v.corrected {
+		resting = proposing
+		v.say("the true inputs of region %d for interval %d, as the correction commits to them", b.Region, b.Interval)
 	} else {
 		err = b.Check(p, first)
 		v.say("all that region %d bid in interval %d, as the dispatch commits to it", b.Region, b.Interval)

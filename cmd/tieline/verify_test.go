@@ -45,7 +45,7 @@ func TestVerifyRejectsTwoOutcomesOfOneInterval(t *testing.T) {
 		}
 		cmd, said := new(cobra.Command), new(strings.Builder)
 		cmd.SetOut(said)
-		err := verifyFiles(cmd, p.Pool, files, false, false)
+		err := verifyFiles(cmd, p.Pool, files, false, wanted{})
 		if strings.Count(said.String(), "REJECTED") != c.rejected || (err != nil) != (c.rejected > 0) {
 			t.Errorf("%s: want %d rejected, and got %v:\n%s", name, c.rejected, err, said)
 		}

@@ -8,9 +8,6 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// Keys are all that a party has had.
-func (p *Pool) Keys(party pool.Party) pool.Keyring { return p.keys[party] }
-
 // DraftOf is region 1's correction of a saved interval, with every leave, solved after the newest dispatch.
 // The covered regions' figures are made up afresh, and then given to each of alter.
 func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch.Part)) *signed.Revision {
@@ -24,6 +21,7 @@ func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch
 	}
 	inForce, _ := p.Latest().InForce()
 	after, fork := p.Record(inForce).Outcome.Base(), p.Fork()
+	after.Roster = now.Hash // as if that dispatch had come after any amendment
 	fork.Pool = must(p.Pool.Rerun(must(c.Terms(after, first.Head.Absent))))
 	fork.Records = p.Records[:slices.Index(p.Records, p.Record(interval))]
 	head, parts := fork.draft(first.Head.Absent)
@@ -55,4 +53,10 @@ func (p *Pool) Revise(interval uint64) *signed.Revision {
 		regions = append(regions, m.Party.ID)
 	}
 	return p.Agree(p.DraftOf(interval), regions...)
+}
+
+// Join has a region with one bus and no tie join, with every agent's consent.
+func (p *Pool) Join(region int) *pool.Amendment {
+	m := pool.Member{Party: pool.Agent(region), Territory: pool.Territory{Buses: []int{1000 + region}}}
+	return p.amend(&pool.Amendment{Reason: "it joins", Enrol: []*pool.Member{p.enrol(m)}})
 }

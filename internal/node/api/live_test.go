@@ -171,6 +171,9 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 		c.passed["getProof"], c.passed["getContrast"], c.passed["getRecipients"] = true, true, true
 		// A pool on demand has no outlook; another test holds those routes to the file too.
 		c.passed["getOutlook"], c.passed["getAdvice"], c.passed["getAdvisoryMarketData"] = true, true, true
+		for _, id := range strings.Fields("correct getCorrection getDraft revise getRevisions getRevision") { // nor any corrections
+			c.passed[id] = true
+		}
 		sameOperations(t, c.passed)
 
 		c.get("/v1/intervals/3")

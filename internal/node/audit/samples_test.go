@@ -11,6 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/revisions"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -21,9 +22,9 @@ import (
 // format N wrote, and every later program must make of them just what that one did. Each sample has
 //
 //	pool.json    with its amendments
-//	data/        a replica's ledger, and the proofs that it names
+//	data/        a replica's ledger, the proofs that it names, and its revisions
 //	audit.json   what an audit found
-//	documents/   each outcome and proof, as the API serves it
+//	documents/   each outcome, revision and proof, as the API serves it
 
 // -update saves writing the samples by hand, a gain that was not measured. It is off because the test would then
 // accept any change. Give it only while the newest format is still being written. See journal/decisions/format-2.md.
@@ -54,6 +55,15 @@ var samples = map[string]func() *pooltest.Pool{
 		p.SaveScarce()
 		p.SaveSecure()
 		p.SaveSecure(3)
+		return p
+	},
+	// Two revisions of one interval, on either side of a change of keys, and one of an interval with a region absent.
+	"revisions": func() *pooltest.Pool {
+		p := pooltest.NewSaved()
+		p.Revisions = append(p.Revisions, p.Revise(1))
+		p.Rotate(pool.Agent(2))
+		p.Save(3)
+		p.Revisions = append(p.Revisions, p.Revise(1), p.Revise(2))
 		return p
 	},
 	// Dispatches that the optimiser has made secure, and proofs against a leader that ignored or misstated a pair.
@@ -107,6 +117,11 @@ func writeSample(t *testing.T, p *pooltest.Pool, dir string) {
 	data := must(disk.Open(filepath.Join(dir, "data")))
 	defer data.Close()
 	must(0, disk.MarkFormat(data, p.Pool.Format))
+	shelf := must(revisions.Open(data, func() *pool.Pool { return p.Pool }))
+	for _, v := range p.Revisions {
+		must(0, shelf.Add(v))
+		write(fmt.Sprintf("documents/revision-%d-%d.json", v.Interval(), v.After.Interval), must(document.WriteRevision(p.Pool, v)))
+	}
 	write("audit.json", auditJSON(t, p.Pool, dir))
 	for _, r := range p.Records {
 		write(fmt.Sprintf("documents/interval-%d.json", r.Outcome.Last()), must(document.WriteOutcome(p.Pool, &r.Outcome)))
@@ -139,6 +154,13 @@ func readSample(t *testing.T, dir string, proven map[signed.Offence]bool) {
 			t.Errorf("%s: %v\n%s", path, err, unreadable)
 		} else {
 			served(path, must(document.WriteOutcome(p, &must(ledger.Get(t.Context(), v.Outcome.Last())).Outcome)))
+		}
+	}
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "documents", "revision-*"))) {
+		if v, err := document.ReadRevision(p, must(os.ReadFile(path))); err != nil {
+			t.Errorf("%s: %v\n%s", path, err, unreadable)
+		} else {
+			served(path, must(document.WriteRevision(p, must(ledger.shelved(t.Context(), v.Key())))))
 		}
 	}
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "documents", "proof-*"))) {

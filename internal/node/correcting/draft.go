@@ -66,13 +66,18 @@ type RegionMoves struct {
 	FinalPrice float64 `json:"final_price"`
 }
 
-// MovesOf works out what an operator must see before it consents. It fails if a consent would be of no use.
-func MovesOf(ctx context.Context, ledger *audit.Source, draft *signed.Revision) (*Moves, error) {
+// FinalOf returns the revision that an interval is settled on, or nil.
+func FinalOf(ctx context.Context, ledger *audit.Source, interval uint64) (*signed.Revision, error) {
 	revisions, err := ledger.Revisions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	final, err := revisions(ctx, draft.Interval())
+	return revisions(ctx, interval)
+}
+
+// MovesOf works out what an operator must see before it consents. It fails if a consent would be of no use.
+func MovesOf(ctx context.Context, ledger *audit.Source, draft *signed.Revision) (*Moves, error) {
+	final, err := FinalOf(ctx, ledger, draft.Interval())
 	if err != nil {
 		return nil, err
 	}

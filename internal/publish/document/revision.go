@@ -70,6 +70,9 @@ func readRerun(p *pool.Pool, data []byte, kind string) (*signed.Revision, error)
 	if claimed.Kind != kind || claimed.Figures == nil {
 		return nil, fmt.Errorf("it is not a %s with its correction and its figures", kind)
 	}
+	if err := claimed.Correction.Verify(p); err != nil { // or else an altered one would only seem to be of another pool
+		return nil, err
+	}
 	var inner struct{ Absent []int }
 	if err := unmarshal(claimed.Figures, &inner); err != nil {
 		return nil, err
