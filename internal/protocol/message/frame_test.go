@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/lab/sim"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -38,7 +39,12 @@ var realFrames = sync.OnceValues(func() (p *pool.Pool, frames [][]byte) {
 	}
 	frames = append(frames, message.Encode(&message.Advisory{After: 1, Frame: frames[0]}))
 	frames = append(frames, message.Encode(&message.Rewiring{Difference: model.Rewiring{Gone: []int{1}}}))
-	// No script has an outlook, begins in a past format, or has a region with a large equivalent or many lines.
+	corrected := pooltest.New(4, 2)
+	first := &message.Decision{Latest: corrected.Save().Summary()}
+	frames = append(frames, message.Wrap(new(message.Learned), 1, pool.Hash{1}),
+		message.Encode(&message.Summons{After: 1, Correction: corrected.DraftOf(1).Correction, First: first}),
+		message.Encode(&message.GetRevisions{Nonce: 1}), message.Encode(&message.Revisions{Nonce: 1, Encoding: []byte{1, 2}}))
+	// No script has an outlook or a correction, begins in a past format, or has a region with a large equivalent or many lines.
 	return p, append(frames, message.Encode(&message.PastStandIn{Encoding: []byte{1, 2}}), message.Encode(&message.Switching{Packed: []byte{1, 2}}))
 })
 
