@@ -55,7 +55,8 @@ DIR/corrections. FILE has only a commitment to it, with your reason and your sig
 				return err
 			}
 			asked := correcting.Proposal{Reason: reason}
-			if asked.Changes, err = plaintext.ReadFile(args[2]); err != nil {
+			asked.Changes, err = plaintext.ReadFile(args[2])
+			if err != nil {
 				return err
 			}
 			flags.pool = party.PoolPath()
@@ -67,7 +68,8 @@ DIR/corrections. FILE has only a commitment to it, with your reason and your sig
 			if err != nil {
 				return err
 			}
-			if asked.Export, err = agent.Export(cmd.Context(), interval); err != nil {
+			asked.Export, err = agent.Export(cmd.Context(), interval)
+			if err != nil {
 				return own.explain(err)
 			}
 			c, changes, err := correcting.Propose(cmd.Context(), party, ledger, asked, time.Now())

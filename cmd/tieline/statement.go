@@ -67,7 +67,8 @@ and the difference. Without it, no revision changes a statement.`,
 			}
 			src, bar := source.ForStatement(), auditBar{cmd.ErrOrStderr(), to - from + 1, time.Now()}
 			src.Bids, src.Progress = bids, bar.draw
-			if src.Revision, err = revised.read(cmd, source); err != nil {
+			src.Revision, err = revised.read(cmd, source)
+			if err != nil {
 				return err
 			}
 			s, summary, err := makeStatement(cmd.Context(), src, region, from, to)

@@ -102,7 +102,8 @@ func (v *verdict) checkBid(p *pool.Pool, verdicts []*verdict) error {
 			proposing = append(proposing, other)
 		}
 	}
-	if v.corrected = len(proposing) > 0; v.corrected {
+	v.corrected = len(proposing) > 0
+	if v.corrected {
 		resting = proposing
 		v.say("the true inputs of region %d for interval %d, as the correction commits to them", b.Region, b.Interval)
 	} else {

@@ -18,6 +18,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -71,7 +72,7 @@ func (p *testPool) correction(interval int, regions ...int) *signed.Correction {
 	check(os.MkdirAll(filepath.Dir(file), 0o700))
 	writeNow(file, must(json.Marshal(export)))
 	for _, region := range regions {
-		check(c.GiveLeave(known, region, p.party(pool.Agent(region)).Keys))
+		check(signer.GiveLeave(c, known, region, p.party(pool.Agent(region)).Keys))
 	}
 	return c
 }

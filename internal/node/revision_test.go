@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 func TestARevisionOutlastsALostDiskAndThenAllOfThem(t *testing.T) {
@@ -21,7 +22,7 @@ func TestARevisionOutlastsALostDiskAndThenAllOfThem(t *testing.T) {
 		v, known := &signed.Revision{Rerun: *p.draft(1)}, p.replicas[1].Pool()
 		for region := 1; region <= 3; region++ {
 			pooltest.WantError(t, p.replicas[1].Revisions().Add(v), "needs 3")
-			v.Add(must(v.Consent(known, region, p.party(pool.Agent(region)).Keys)))
+			v.Add(must(signer.AgreeTo(v, known, region, p.party(pool.Agent(region)).Keys)))
 		}
 		check(p.replicas[1].Revisions().Add(v))
 		everywhere := func() bool {

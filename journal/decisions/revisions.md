@@ -5,9 +5,9 @@
 In the user study, one terminal reported two gas units of RTS-GMLC at their minimum, and the price went from $27 to $5,000. A rerun gave the true price, but it needed every operator's
 network and offers, nobody signed it, and `statement` kept $5,000. The agents now solve such an interval again themselves. This entry is about all that lies around their draft.
 
-[The study's script, restated](revisions/spike.py), runs on seven real processes with a period of 6 s. The price at bus 101 goes from $5,000.00 to $27.27, as the offline rerun had it.
+The study's script, with the new commands in place of `solve --correct`, ran on seven real processes with a period of 6 s. The price at bus 101 goes from $5,000.00 to $27.27, as the offline rerun had it.
 Two consents of four are refused, and three save it. The default statement keeps its bytes. `solve`, on the exports, is 0.000000 from the revision in every figure.
-The script needs the study's data and its `pool.py`, so the repository's own test of the same steps uses a synthetic grid and a false load.
+That needs the study's data, so `TestRealTimeAPriceFromWrongTelemetryIsCorrectedInAVerifiedStatement` takes the same steps on a synthetic grid, with a false load.
 
 ## Where a revision is kept
 

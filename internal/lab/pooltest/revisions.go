@@ -17,7 +17,7 @@ func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch
 		Reason: "bad telemetry", ProposedMs: now.Settings.Opening(p.Latest().Last()).UnixMilli(),
 	}
 	for _, m := range now.Agents {
-		must(0, c.GiveLeave(p.Pool, m.Party.ID, p.keys[m.Party]))
+		c.AddLeave(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(c.Digest())})
 	}
 	inForce, _ := p.Latest().InForce()
 	after, fork := p.Record(inForce).Outcome.Base(), p.Fork()
@@ -41,7 +41,8 @@ func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch
 func (p *Pool) Agree(draft *signed.Revision, regions ...int) *signed.Revision {
 	v := &signed.Revision{Rerun: draft.Rerun}
 	for _, region := range regions {
-		v.Add(must(v.Consent(p.Pool, region, p.keys[pool.Agent(region)])))
+		secret := p.keys[pool.Agent(region)].For(must(p.Pool.Roster(v.Correction.Roster)), pool.Agent(region))
+		v.Add(pool.Consent{Region: region, Signature: secret.Sign(v.Digest())})
 	}
 	return v
 }

@@ -177,7 +177,8 @@ func parseKey(name, text string) (k revisions.Key, err error) {
 func (s *Server) revisions(c Corrector, w http.ResponseWriter, req *http.Request) (err error) {
 	var after revisions.Key
 	if text := req.URL.Query().Get("after"); text != "" {
-		if after, err = parseKey("after", text); err != nil {
+		after, err = parseKey("after", text)
+		if err != nil {
 			return err
 		}
 	}

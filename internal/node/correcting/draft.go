@@ -13,6 +13,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/publish/statement"
 )
@@ -146,7 +147,7 @@ func Agree(party *folder.Party, p *pool.Pool, draft *signed.Revision) (*Consent,
 	if err := checkOperator(party); err != nil {
 		return nil, err
 	}
-	consent, err := draft.Consent(p, party.Config.Party.ID, party.Keys)
+	consent, err := signer.AgreeTo(draft, p, party.Config.Party.ID, party.Keys)
 	return &Consent{draft.Digest(), consent}, err
 }
 

@@ -24,6 +24,7 @@ import (
 	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -119,7 +120,8 @@ func ReadCorrection(p *pool.Pool, paths ...string) (*signed.Correction, error) {
 		if c.Roster != p.Current().Hash {
 			return nil, fmt.Errorf("%s: %w", path, signed.ErrLapsed)
 		}
-		if all = cmp.Or(all, c); all.Digest() != c.Digest() {
+		all = cmp.Or(all, c)
+		if all.Digest() != c.Digest() {
 			return nil, fmt.Errorf("%s is another correction than %s: leave it out", path, paths[0])
 		}
 		for _, leave := range c.Leaves {
@@ -134,7 +136,7 @@ func Allow(party *folder.Party, p *pool.Pool, c *signed.Correction) error {
 	if err := checkOperator(party); err != nil {
 		return err
 	}
-	return c.GiveLeave(p, party.Config.Party.ID, party.Keys)
+	return signer.GiveLeave(c, p, party.Config.Party.ID, party.Keys)
 }
 
 // checkOperator lets a standby's folder sign too. Unlike an amendment, nothing here must be remembered, and its site may be the one that is left.

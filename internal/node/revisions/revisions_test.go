@@ -46,6 +46,14 @@ func TestOnlyAWholeRevisionWithItsConsentsIsKeptAndItOutlastsThePower(t *testing
 	}
 }
 
+func TestARevisionThatIsKeptIsNotWrittenAgain(t *testing.T) {
+	p, d := pooltest.NewSaved(), disktest.New()
+	v := p.Revise(1)
+	must(0, open(p, d).Add(v))
+	d.FailAfter(0)
+	pooltest.Expect(t, "with other consents", open(p, d).Add(p.Agree(v, 2, 3, 4)), "")
+}
+
 // A trio is three replicas' keepers, of which the third may be played by a liar.
 type trio struct {
 	t       *testing.T
@@ -147,6 +155,9 @@ func TestALyingPeerPlantsNothingAndStopsNoOther(t *testing.T) {
 		"too few consents": offering(forged.Key(), forged),
 		"another's key":    offering(forged.Key(), v),
 		"an old answer":    func(*message.GetRevisions) *message.Revisions { return &message.Revisions{Nonce: 1, Same: true} },
+		"no answer for one": func(q *message.GetRevisions) *message.Revisions {
+			return &message.Revisions{Nonce: map[bool]uint64{true: 1}[q.Fetch], Keys: []Key{forged.Key()}}
+		},
 		"one page for ever": func(*message.GetRevisions) *message.Revisions {
 			return &message.Revisions{Keys: slices.Repeat([]Key{v.Key()}, limits.RevisionsListed), Encoding: wire.Encode(v)}
 		},
@@ -163,12 +174,32 @@ func TestALyingPeerPlantsNothingAndStopsNoOther(t *testing.T) {
 			first, _ := c.start(1, disktest.New())
 			second, _ := c.start(2, disktest.New())
 			must(0, second.Add(v))
-			time.Sleep(settle)
-			if keys, _ := first.Keys(); !slices.Equal(keys, []Key{v.Key()}) || first.Complete() || c.lies.Load() > 200 {
+			const watched = fetchTimeout + settle
+			const mostAsked = int64(2 * (1 + mostMisses) * watched / listTimeout) // by the two, in comparisons that fail
+			time.Sleep(watched)
+			if keys, _ := first.Keys(); !slices.Equal(keys, []Key{v.Key()}) || first.Complete() || c.lies.Load() > mostAsked {
 				t.Errorf("after %d lies it has %v, and is complete: %t", c.lies.Load(), keys, first.Complete())
 			}
 		})
 	}
+}
+
+func TestAReplicaThatCannotStoreARevisionVouchesForNoList(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		c, full, holding := &trio{t: t, p: pooltest.NewSaved()}, disktest.New(), disktest.New()
+		v := c.p.Revise(1)
+		must(0, open(c.p, holding).Add(v))
+		c.liar = func(*message.GetRevisions) *message.Revisions { return &message.Revisions{Same: true} }
+		full.SetCapacity(1)
+		first, _ := c.start(1, full)
+		second, _ := c.start(2, holding)
+		if time.Sleep(settle); first.Complete() {
+			t.Error("it lacks a revision that a peer has shown it, and vouches for its list")
+		}
+		if !spreads(second, v) {
+			t.Error("a peer that has the same list does not count as having the revision")
+		}
+	})
 }
 
 func TestAListOfSeveralPagesIsComparedToItsEnd(t *testing.T) {

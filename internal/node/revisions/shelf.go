@@ -94,7 +94,8 @@ func (s *Shelf) note(k Key, damaged bool) {
 	if !found {
 		s.keys = slices.Insert(slices.Clone(s.keys), at, k) // callers of Keys share the old list
 	}
-	if s.damaged[k] = damaged; !damaged {
+	s.damaged[k] = damaged
+	if !damaged {
 		delete(s.damaged, k)
 	}
 	close(s.changed)

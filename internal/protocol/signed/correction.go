@@ -32,21 +32,7 @@ type Correction struct {
 // Digest is what each leave signs.
 func (c *Correction) Digest() pool.Hash { return pool.Digest("correction", pool.Fields(c.codeSigned)) }
 
-// GiveLeave adds a region's leave, in place of any that it gave before.
-func (c *Correction) GiveLeave(p *pool.Pool, region int, keys pool.Keyring) error {
-	r, err := p.Roster(c.Roster)
-	if err != nil {
-		return err
-	}
-	secret := keys.For(r, pool.Agent(region))
-	if secret == nil {
-		return fmt.Errorf("version %d of the pool lists none of these keys for region %d", r.Version, region)
-	}
-	c.AddLeave(pool.Consent{Region: region, Signature: secret.Sign(c.Digest())})
-	return nil
-}
-
-// AddLeave takes one from another copy of the correction. It checks nothing.
+// AddLeave takes one, in place of any that its region gave before. It checks nothing.
 func (c *Correction) AddLeave(leave pool.Consent) { c.Leaves = withConsent(c.Leaves, leave) }
 
 // VerifyProposed checks that its region has proposed it, and that each leave is genuine, however few there are.

@@ -57,19 +57,6 @@ func (v *Revision) Verify(p *pool.Pool) error {
 	return nil
 }
 
-// Consent signs a verified draft for a region.
-func (v *Revision) Consent(p *pool.Pool, region int, keys pool.Keyring) (pool.Consent, error) {
-	r, err := p.Roster(v.Correction.Roster)
-	if err != nil {
-		return pool.Consent{}, err
-	}
-	secret := keys.For(r, pool.Agent(region))
-	if secret == nil {
-		return pool.Consent{}, fmt.Errorf("version %d of the pool lists none of these keys for region %d", r.Version, region)
-	}
-	return pool.Consent{Region: region, Signature: secret.Sign(v.Digest())}, nil
-}
-
 // Add records a consent, in place of any earlier one by the same region. It checks nothing.
 func (v *Revision) Add(consent pool.Consent) { v.Consents = withConsent(v.Consents, consent) }
 

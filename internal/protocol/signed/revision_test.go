@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func TestARevisionIsSignedWithTheKeysOfItsProposalAndOutlastsThem(t *testing.T) 
 	late := p.Revise(1)
 	pooltest.Expect(t, "signed before", early.Verify(p.Pool), "")
 	pooltest.Expect(t, "signed after", late.Verify(p.Pool), "")
-	pooltest.WantError(t, pooltest.ErrorOf(late.Consent(p.Pool, 3, retired)), "none of these keys")
+	pooltest.WantError(t, pooltest.ErrorOf(signer.AgreeTo(late, p.Pool, 3, retired)), "none of these keys")
 	late.Add(pool.Consent{Region: 3, Signature: retired[0].Sign(late.Digest())})
 	pooltest.WantError(t, late.Verify(p.Pool), "region 3 is repeated or not genuine")
 }
