@@ -51,7 +51,7 @@ func TestARerunsSignerSignsNothingUnderABindingRosterAndDisclosesNothing(t *test
 	p.Save()
 	b := readyIn(t, p)
 	under, unknown := p.DraftOf(2).Under(p.Pool)
-	second, err := NewAgent(Config{ID: 1, Pool: under, Keys: p.Keys(pool.Agent(1)), Random: rand.Reader})
+	second, err := NewAgent(Config{ID: 1, Pool: under, Keys: pool.Keyring{p.Secret(pool.Agent(1))}, Random: rand.Reader})
 	b.want(nil, unknown, err)
 	for id := 1; id <= 3; id++ {
 		second.Heard(id, second.Challenge(), signed.Progress{})
