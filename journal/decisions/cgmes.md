@@ -58,15 +58,15 @@ impedances, ratios and shifts, and each bus's balance was taken with our loads. 
 | model | buses checked | off by over 1 MW | worst, and why |
 | --- | --- | --- | --- |
 | SmallGrid: bus-branch, node-breaker and 3.0 | 118 each | 0 | |
+| MiniGrid: bus-branch and node-breaker | 15 each | 0 | |
 | SimBench EHV, with its converters held | 571 | 0 | |
 | ReliCapGrid's Espheim | 128 | 0 | |
 | RealGrid | 6,250 | 44 | 16 MW, at a tabular changer whose ratio the check left at the wrong end. 13 MW at one more bus was not traced |
 | ReliCapGrid's Svedala | 119 | 6 | 8 MW; its conductance is 34 MW |
-| MicroGrid, 2.4.15 and 3.0 | 9 to 16 | most | 13 MW; its conductance is 21 to 56 MW. An older 3.0 export is 73 MW off across its asymmetrical shifter, which was not traced |
-| MiniGrid | 15 | 4 | 3 MW, not traced |
+| MicroGrid, 2.4.15 and 3.0 | 9 to 16 | most | 13 MW; its conductance is 21 to 56 MW. An older 3.0 export is 73 MW off across its asymmetrical shifter, which was not traced; a newer one with the same figures is not |
 
 Two models from pandapower count phase clocks in their SV, and differ only across those transformers. A 2020 export of Svedala has nearly all its equipment out of service, and now gets a warning.
-FullGrid has steps that its ratio tables lack, so those now fall back on `stepVoltageIncrement`, with a warning.
+FullGrid has steps that its ratio tables lack, so those now fall back on `stepVoltageIncrement`, with a warning. It is still refused, for a step that a phase table lacks.
 
 ## Speed
 

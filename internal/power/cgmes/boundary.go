@@ -21,13 +21,14 @@ type point struct {
 	names   []string // by which a Neighbour may mean just this point
 	parties []string
 	isDC    bool // it stands for a DC link, so its two sides are never one node
-	// origins are the EQ files that have more at it than an injection, and sharers their regions and the neighbours'.
-	origins []*file
+	// sharers are the regions that have more at it than an injection, and the neighbours that are said to.
 	sharers []int
+	// sides counts the EQ files that have both an injection and more. Two operators' files may name one authority, or none.
+	sides int
 }
 
 // isJoined reports whether the other side is there, so that no injection need stand for it.
-func (p *point) isJoined() bool { return !p.isDC && max(len(p.sharers), len(p.origins)) > 1 }
+func (p *point) isJoined() bool { return !p.isDC && max(len(p.sharers), p.sides) > 1 }
 
 func (n Neighbour) isIn(names []string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, strings.TrimSpace(n.Name)) })
@@ -94,14 +95,32 @@ func (b *builder) findPoints() {
 			b.points = append(b.points, b.newPoint(copies, about))
 		}
 	}
+	b.findSharers()
+	b.addNeighbours()
+}
+
+func (b *builder) findSharers() {
+	type presence struct {
+		*point
+		*file
+		isInjection bool
+	}
+	present := map[presence]bool{}
 	for _, e := range b.equipment {
 		for _, t := range e.terminals {
-			if p := t.node.point; p != nil && e.role != busbarRole && e.class != "EquivalentInjection" {
-				p.origins, p.sharers = with(p.origins, e.origin), with(p.sharers, e.region)
+			p, isInjection := t.node.point, e.class == "EquivalentInjection"
+			if p == nil || e.role == busbarRole {
+				continue
 			}
+			if !isInjection {
+				p.sharers = with(p.sharers, e.region)
+			}
+			if !present[presence{p, e.origin, isInjection}] && present[presence{p, e.origin, !isInjection}] {
+				p.sides++
+			}
+			present[presence{p, e.origin, isInjection}] = true
 		}
 	}
-	b.addNeighbours()
 }
 
 func with[T comparable](set []T, x T) []T {

@@ -76,6 +76,14 @@ func TestAPointMayEndInASwitchAndHaveManyLinesAndOperators(t *testing.T) {
 	}
 }
 
+func TestTwoOperatorsUnderOneAuthorityAreOneRegionWithNoInjectionBetweenThem(t *testing.T) {
+	north, south, boundary := cgmestest.Pair(cgmestest.Version3)
+	r := readFiles(t, cgmes.Options{}, replace("south_EQ.xml", "south.example", "north.example")(cgmestest.Together(north, south, boundary)))
+	if len(r.regions()) != 1 || r.loadMW() != 460 {
+		t.Errorf("got %+v", r.Case)
+	}
+}
+
 func TestTheTwoSidesOfADCLinkAreNotJoined(t *testing.T) {
 	for style, mark := range map[cgmestest.Style][2]string{
 		cgmestest.Version3: {"X2-point", "BoundaryPoint.isDirectCurrent=true"}, cgmestest.BusBranch: {"X2", "IdentifiedObject.description=HVDC North-South"},
@@ -104,7 +112,7 @@ func TestAWrongBoundarySetOrNeighbourIsNamed(t *testing.T) {
 }
 
 func TestTheNextModelKeepsItsNeighboursUnlessTheyAreTakenBack(t *testing.T) {
-	north, _, boundary := cgmestest.Pair(cgmestest.Version3)
+	north, south, boundary := cgmestest.Pair(cgmestest.Version3)
 	first := cut(t, member(4, is(2, "TSO-South")), north, boundary)
 	if next := cut(t, cgmes.Options{Region: 4, Last: first}, north, boundary); !reflect.DeepEqual(first, next) {
 		t.Errorf("the next file is %+v", next)
@@ -113,6 +121,7 @@ func TestTheNextModelKeepsItsNeighboursUnlessTheyAreTakenBack(t *testing.T) {
 	if len(next.Ties) != 1 {
 		t.Errorf("the ties are %+v", next.Ties)
 	}
+	readFiles(t, cgmes.Options{Region: 4, Last: first}, cgmestest.Together(south, boundary)).remarks("another operator's files")
 }
 
 func TestNoFigureOrNumberDependsOnTheOrder(t *testing.T) {

@@ -52,15 +52,10 @@ func isLitter(name string) bool {
 
 // InFolder reports whether a folder, or one inside it, has a file with such an ending.
 func InFolder(dir string) bool {
-	found, entries := false, 0
-	_ = filepath.WalkDir(dir+string(filepath.Separator), func(path string, _ fs.DirEntry, _ error) error { // Read reports what cannot be listed
-		found, entries = isFile(path) && !isLitter(path), entries+1
-		if found || entries > maxEntries {
-			return fs.SkipAll
-		}
-		return nil
-	})
-	return found
+	var l listing
+	defer l.close()
+	_ = l.addPath(dir, 0) // Read reports that
+	return len(l.sources) > 0 || len(l.opened) > 0
 }
 
 func (l *listing) close() {

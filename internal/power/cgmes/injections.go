@@ -51,7 +51,7 @@ func (b *builder) addLoad(e *equipment, at *node) {
 // addBoundaryInjection keeps what stands for the other side of a point only while that side is missing.
 func (b *builder) addBoundaryInjection(e *equipment, at *node) {
 	p := at.point
-	if p.isJoined() || !slices.Contains(p.origins, e.origin) {
+	if p.isJoined() || !slices.Contains(p.sharers, e.region) {
 		return
 	}
 	b.addLoad(e, at)
@@ -86,8 +86,8 @@ func (b *builder) addShunt(e *equipment, at *node) {
 // addMachine makes a unit of what may be dispatched, and a fixed load of the rest, such as a motor or a condenser.
 func (b *builder) addMachine(e *equipment, at *node, live bool) {
 	plants, share := b.plantsOf(e)
-	canGenerate := len(plants) > 0 || e.class == "SynchronousMachine" && b.choice(e.object, machineType) != "condenser" &&
-		b.choice(e.object, machineType) != "motor" && b.choice(e.object, machineType) != "motorOrCondenser"
+	onlyDraws := slices.Contains([]string{"condenser", "motor", "motorOrCondenser"}, b.choice(e.object, machineType))
+	canGenerate := len(plants) > 0 || e.class == "SynchronousMachine" && !onlyDraws
 	u := &unit{item: itemOf(e.object, e.region), Gen: grid.Gen{Unpriced: true}}
 	running := slices.DeleteFunc(slices.Clone(plants), func(plant *object) bool { return !b.isInService(plant) })
 	if len(running) > 0 {
@@ -102,6 +102,9 @@ func (b *builder) addMachine(e *equipment, at *node, live bool) {
 		u.MaxMW += share * b.number(plant, mostMW, grid.PlaceholderMW/share)
 	}
 	mode := b.choice(e.object, machineMode)
+	if mode == "" && e.class == "SynchronousMachine" && b.number(e.object, drawnMW, 0) > 0 {
+		mode = "motor"
+	}
 	pumps := mode == "motor" && u.MinMW >= 0 // its range is that of a generator, and says nothing of pumping
 	generates := canGenerate && !pumps && mode != "condenser"
 	if live && !generates {

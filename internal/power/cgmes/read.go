@@ -81,8 +81,24 @@ func (b *builder) build() (*grid.Case, error) {
 			return nil, b.err
 		}
 	}
+	b.compareWithLast(c)
 	c.Remarks = b.remarks.List()
 	return c, nil
+}
+
+// compareWithLast warns of a model that would retire all that the region has.
+func (b *builder) compareWithLast(c *grid.Case) {
+	if b.Last == nil {
+		return
+	}
+	had := map[string]bool{}
+	for _, e := range slices.Concat(b.Last.Register.Gens, b.Last.Register.Branches) {
+		had[e.MRID] = true
+	}
+	isKept := func(n grid.Name) bool { return n.ID < grid.FirstAddedBus && had[n.Name] }
+	if !slices.ContainsFunc(slices.Concat(c.MRIDs.Gens, c.MRIDs.Branches), isKept) {
+		b.remarks.Add("no unit or line has an mRID of the last model's", "these may be another operator's files, or their exporter keeps no mRIDs")
+	}
 }
 
 func (b *builder) ignores(table string) bool { return slices.Contains(b.Ignored, table) }

@@ -14,6 +14,7 @@ type node struct {
 	point     *point
 	busbar    *object
 	terminals int
+	hasSwitch bool
 	parent    *node // nil at the head of a section
 
 	ends  int // the terminals of branches, loads and units
@@ -71,6 +72,7 @@ func (b *builder) listNodes() {
 			}
 			t.node = nodes[k]
 			t.node.terminals++
+			t.node.hasSwitch = t.node.hasSwitch || e.role == switchRole
 			if e.role == busbarRole {
 				t.node.busbar = cmp.Or(t.node.busbar, e.object)
 			}
@@ -150,23 +152,47 @@ func (n *node) leads(other *node) bool {
 	return cmp.Or(other.terminals-n.terminals, byMRID(n.object, other.object)) < 0
 }
 
+func join(x, y *node) {
+	x, y = x.head(), y.head()
+	if x.leads(y) {
+		y.parent = x
+	} else if x != y {
+		x.parent = y
+	}
+}
+
+// joinUnswitched follows TP at a node that has no switch. TP cannot be stale there, so the export has left its switches out.
+func (b *builder) joinUnswitched() {
+	together := map[*object][]*node{}
+	for _, n := range b.nodes {
+		if v := n.first(nodeBus); v != nil && n.point == nil {
+			together[v.to] = append(together[v.to], n)
+		}
+	}
+	for _, nodes := range together { // in any order, since the same node comes to lead
+		anchor := nodes[max(0, slices.IndexFunc(nodes, func(n *node) bool { return n.hasSwitch }))]
+		for _, n := range nodes {
+			if !n.hasSwitch && n.region == anchor.region {
+				join(n, anchor)
+			}
+		}
+	}
+}
+
 func (b *builder) joinNodes() {
 	var open []*equipment
 	b.equipment = slices.DeleteFunc(b.equipment, func(e *equipment) bool {
 		if e.role != switchRole || b.isBranch(e) {
 			return e.role == busbarRole
 		}
-		switch x, y := e.terminals[0].node.head(), e.terminals[1].node.head(); {
-		case !b.isClosed(e):
+		if b.isClosed(e) {
+			join(e.terminals[0].node, e.terminals[1].node)
+		} else {
 			open = append(open, e)
-		case x == y:
-		case x.leads(y):
-			y.parent = x
-		default:
-			x.parent = y
 		}
 		return true
 	})
+	b.joinUnswitched()
 	for _, e := range open {
 		for _, t := range e.terminals {
 			t.node.head().doors = append(t.node.head().doors, e)
@@ -187,7 +213,7 @@ func (b *builder) joinNodes() {
 	b.compareWithTP()
 }
 
-// compareWithTP sees whether TP joins nodes that the switches do not. Then TP is stale, or EQ lacks some switches.
+// compareWithTP sees whether TP joins nodes that the switches do not. Then it is probably stale.
 func (b *builder) compareWithTP() {
 	linked := map[*node]bool{}
 	for _, e := range b.equipment {

@@ -81,6 +81,16 @@ func TestSwitchesCountAndNotAStaleTP(t *testing.T) {
 	r.remarks("TP joins nodes that no closed switch does")
 }
 
+func TestTPJoinsNodesWhoseSwitchesWereNotExported(t *testing.T) {
+	m := small(cgmestest.Version3)
+	m.Nodes(400, "beside")
+	m.Load("E", "beside", 30)
+	m.Add("TopologicalNode", "both")
+	m.Set("B", "ConnectivityNode.TopologicalNode=#both")
+	m.Set("beside", "ConnectivityNode.TopologicalNode=#both")
+	near(t, "the load", read(t, m).bus("B").LoadMW, 130)
+}
+
 func TestWhatIsCutOffTakesNoPart(t *testing.T) {
 	m := small(cgmestest.NodeBreaker)
 	m.Nodes(400, "plant", "village", "works")

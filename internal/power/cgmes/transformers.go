@@ -61,7 +61,13 @@ func (b *builder) addBank(e *equipment, windings []winding) {
 // applyTaps gives a branch the ratio, the shift and the rating of a winding. The side is +1 at its From bus, and -1 at its To bus.
 func (b *builder) applyTaps(line *branch, w winding, side float64) {
 	line.Tap *= w.ratio
+	rivals := map[bool]*object{}
 	for _, changer := range b.childrenBy(tapEnd, w.object) {
+		isRatio := changer.class == "RatioTapChanger"
+		if rival := rivals[isRatio]; rival != nil {
+			b.fail(changer, "its end has %s too, and may have only one of each kind", rival)
+		}
+		rivals[isRatio] = changer
 		t := b.tapOf(changer, w.xPU*w.ohmsPerUnit, line.ReactancePU*w.ohmsPerUnit)
 		if !(t.ratio > 0) {
 			b.fail(changer, "its ratio at this step is %g", t.ratio)

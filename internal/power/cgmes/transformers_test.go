@@ -76,6 +76,9 @@ func TestATapChangerWhoseStepIsUnknownIsRefused(t *testing.T) {
 	refused(t, cgmes.Options{}, m.Files(), "it is at step 22, but has only steps 1 to 21")
 	m.Set("T-end1-PhaseTapChangerTabular", "TapChanger.step=")
 	refused(t, cgmes.Options{}, m.Files(), "no file gives its TapChanger.step")
+	m.Set("T-end1-PhaseTapChangerTabular", "TapChanger.step=3")
+	m.Taps("PhaseTapChangerLinear", "T-end1", 4, "PhaseTapChangerLinear.stepPhaseShiftIncrement=3")
+	refused(t, cgmes.Options{}, m.Files(), "may have only one of each kind")
 }
 
 func TestRatedVoltagesAndOhmsCountAtEitherEnd(t *testing.T) {
