@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -101,6 +102,67 @@ func TestASwitchingInEveryRegionCostsAFractionOfTheSkeleton(t *testing.T) {
 	play(t, s, allSaved, namesNobody)
 	if sent[2] == 0 || 2*sent[2] > sent[0] {
 		t.Errorf("the network's bytes by interval are %v", sent)
+	}
+}
+
+// withFearedOutages has ties that a neighbour's outages could overload.
+func withFearedOutages(faults ...Fault) Scenario {
+	s := withLargeSkeleton(2, faults...)
+	regions := s.Data
+	s.Data = func(interval uint64) []*grid.Region {
+		all := regions(interval)
+		for _, r := range all {
+			for i := range r.Ties {
+				r.Ties[i].EmergencyMW = 9
+			}
+		}
+		return all
+	}
+	return s
+}
+
+// copiesSent has, by interval, the bytes of the largest copy of its dispatch.
+func copiesSent(s *Scenario) map[uint64]int {
+	bytes := map[uint64]int{}
+	s.Tap = func(from, to pool.Party, frame []byte) {
+		m, _ := message.Decode(frame, from.Role, to.Role)
+		if f, is := m.(*message.Final); is {
+			bytes[f.Head.Interval] = max(bytes[f.Head.Interval], len(frame))
+		}
+	}
+	return bytes
+}
+
+func TestAFirstCopyIsLittleLargerThanTheNext(t *testing.T) {
+	t.Parallel()
+	s := withFearedOutages()
+	sent := copiesSent(&s)
+	play(t, s, allSaved, namesNobody)
+	if 4*sent[1] > 5*sent[2] {
+		t.Errorf("the largest copies by interval are %v", sent)
+	}
+}
+
+var falsePreviewer = treachery("previews other lines", pool.ReplicaRole, func(traitor) plot {
+	return func(p packet) []packet {
+		if m, is := p.Message.(*message.Forecast); is && m.Preview != nil {
+			m = pooltest.Copy(m)
+			for _, e := range m.Preview.Excerpts {
+				e.Outages[0].Terms[0].MWPerRad++
+			}
+			p.Message = m
+		}
+		return []packet{p}
+	}
+})
+
+func TestAFalseFirstPreviewOnlyHasACopySentWhole(t *testing.T) {
+	t.Parallel()
+	s := withFearedOutages(Fault{Whom: Replicas(2), What: falsePreviewer})
+	sent := copiesSent(&s)
+	play(t, s, allSaved, onlyAbsent(2))
+	if 4*sent[1] <= 5*sent[2] {
+		t.Errorf("the largest copies by interval are %v", sent)
 	}
 }
 

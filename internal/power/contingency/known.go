@@ -1,6 +1,7 @@
 package contingency
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
@@ -35,7 +36,10 @@ type Known struct {
 }
 
 // A Reader is one region's agent, from brief to brief. The zero value is ready.
-type Reader struct{ last, inForce *Brief }
+type Reader struct {
+	last, inForce *Brief
+	first         *Brief // a preview, while it has had no brief
+}
 
 // Keep says that the dispatch of the last brief has been saved.
 func (r *Reader) Keep() { r.inForce = r.last }
@@ -52,8 +56,8 @@ type Memory struct {
 // Recall returns what the reader holds now.
 func (r *Reader) Recall() *Memory {
 	m := &Memory{reader: r, lines: map[[2]int]*Outage{}, parts: map[[2]int]*Part{}}
-	if r.last != nil {
-		m.add(r.last)
+	if last := cmp.Or(r.last, r.first); last != nil {
+		m.add(last)
 	}
 	if r.inForce != nil && r.inForce != r.last {
 		m.add(r.inForce)
@@ -158,7 +162,7 @@ func (m *Memory) Restore(b *Brief) *Brief {
 }
 
 // Opened gives the reader a restored brief to hold from now on.
-func (m *Memory) Opened(b *Brief) { m.reader.last = b }
+func (m *Memory) Opened(b *Brief) { m.reader.last, m.reader.first = b, nil }
 
 // Abridge gives a brief that a replica has just made the form in which it is sent, to a reader who says that it holds some lines.
 func (b *Brief) Abridge(known []Known) {

@@ -45,10 +45,29 @@ func (d *dread) addOther(fear float64) {
 	}
 }
 
-func (d *dread) addPeril(p peril) { d.fear, d.perils = max(d.fear, p.fear), append(d.perils, p) }
+func (d *dread) addPeril(p peril) {
+	if p.fear <= d.others {
+		return
+	}
+	d.fear, d.perils = max(d.fear, p.fear), append(d.perils, p)
+	if len(d.perils) == 2*mostPerils {
+		d.keepWorst()
+	}
+}
+
+// keepWorst puts the worst perils first, and counts all that are too many among the others.
+func (d *dread) keepWorst() {
+	slices.SortFunc(d.perils, func(a, b peril) int { return cmp.Or(cmp.Compare(b.fear, a.fear), a.index-b.index) })
+	if len(d.perils) > mostPerils {
+		d.others, d.perils = max(d.others, d.perils[mostPerils].fear), d.perils[:mostPerils]
+	}
+}
 
 func (d *dread) join(other dread) {
-	d.fear, d.others, d.perils = max(d.fear, other.fear), max(d.others, other.others), append(d.perils, other.perils...)
+	d.addOther(other.others)
+	for _, p := range other.perils {
+		d.addPeril(p)
+	}
 }
 
 // A sifter weighs the entries of one list against a patch's perils.
@@ -67,10 +86,7 @@ type sifter struct {
 // sifter takes what the patch fears of the list of some kind that the region at an index has.
 func (p *Patch) sifter(d dread, regionIndex int, k kind, margin float64) *sifter {
 	d.perils = slices.Clone(d.perils)
-	slices.SortStableFunc(d.perils, func(a, b peril) int { return cmp.Compare(b.fear, a.fear) })
-	if len(d.perils) > mostPerils {
-		d.others, d.perils = max(d.others, d.perils[mostPerils].fear), d.perils[:mostPerils]
-	}
+	d.keepWorst()
 	return &sifter{dread: d, patch: p, regionIndex: regionIndex, kind: k, margin: margin}
 }
 
@@ -103,7 +119,7 @@ func (s *sifter) measure(p peril) {
 	shares, giveBack := skeleton.borrow()
 	defer giveBack()
 	s.patch.fill(shares, p.index, s.regionIndex, false)
-	var byPort []float64
+	byPort := make([]float64, 0, len(skeleton.ports[s.regionIndex]))
 	for _, bus := range skeleton.ports[s.regionIndex] {
 		byPort = append(byPort, shares[bus])
 	}

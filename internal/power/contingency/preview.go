@@ -89,9 +89,16 @@ func (p *Previewer) appendEntries(entries []Entry, index int, numbers []int) []E
 	return entries
 }
 
+// mostFirstPreviewBytes takes a few milliseconds to hash.
+const mostFirstPreviewBytes = 8 << 20
+
 // Expect takes a preview, whose sender may be hostile. Of each region the reader takes little more than the dispatch in force
 // has shown it, since it must hash all that it holds for each result. It goes on holding those lines of that dispatch too.
+// Until it has opened a brief, it holds the last preview that is not too large.
 func (r *Reader) Expect(preview *Brief) {
+	if r.last == nil && wire.Measure(preview).Bytes <= mostFirstPreviewBytes {
+		r.first = preview
+	}
 	if r.inForce == nil || r.last != r.inForce { // a preview must not displace the brief that Keep will take
 		return
 	}

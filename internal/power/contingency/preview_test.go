@@ -62,13 +62,27 @@ func TestAPreviewCannotSwellAReadersMemory(t *testing.T) {
 		"of a region that was not shown": {readerOf(shown), briefShowing(0, previewSheet(5, 2))},
 		"with many more lines":           {readerOf(shown), briefShowing(1, previewSheet(11, 2))},
 		"after the brief":                {opened, briefShowing(1, previewSheet(5, 2))},
-		"before any dispatch":            {new(Reader), briefShowing(1, previewSheet(5, 2))},
+		"that is vast, before any brief": {new(Reader), briefShowing(1, previewSheet(mostFirstPreviewBytes/150, 2.1))},
 	} {
 		before := len(c.reader.Recall().Known)
 		c.reader.Expect(c.preview)
 		if len(c.reader.Recall().Known) != before {
 			t.Errorf("a preview %s is taken", name)
 		}
+	}
+}
+
+func TestAReaderHoldsAFirstPreviewUntilItHasABrief(t *testing.T) {
+	r, previewed, shown := new(Reader), briefShowing(1, previewSheet(9, 2)), briefShowing(0, previewSheet(5, 1))
+	r.Expect(previewed)
+	m := r.Recall()
+	if !m.names(readerOf(previewed).Recall().Known[0]) {
+		t.Error("the reader does not name the lines")
+	}
+	m.Opened(shown)
+	r.Expect(previewed)
+	if m := r.Recall(); len(m.Known) != 1 || m.Known[0].Index != 0 || r.first != nil {
+		t.Errorf("after a brief the reader names %v", m.Known)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 
 const (
 	// sidedPorts is how many a region needs to have sides. With fewer, an entry is not much longer than a folded one.
-	sidedPorts = 128
+	sidedPorts = 32
 	// MaxSides bounds those of one region. With more neighbours than that, some share a side.
 	MaxSides = 64
 	// wholeSide stands for the bound of the entry's grade. All sides together have at most twice that.
@@ -149,9 +149,14 @@ func exactBoundMW(g Grade) float64 {
 }
 
 // strays takes a branch's shares at the ports. It returns a level, and how far from that they are at each side.
-// Any level gives a true bound. The median gives a tight one, since most ports are far from the branch.
+// Any level gives a true bound. The median of a few gives a tight one, since most ports are far from the branch.
 func (d *siding) strays(shares []float64) (level float64, strays []float64) {
-	level, strays = slices.Sorted(slices.Values(shares))[len(shares)/2], make([]float64, d.count)
+	var few [15]float64
+	for i := range few {
+		few[i] = shares[i*len(shares)/len(few)]
+	}
+	slices.Sort(few[:])
+	level, strays = few[len(few)/2], make([]float64, d.count)
 	for port, share := range shares {
 		strays[d.sideOf[port]] = max(strays[d.sideOf[port]], math.Abs(share-level))
 	}

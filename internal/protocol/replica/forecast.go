@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/solver/coordinator"
@@ -37,6 +38,9 @@ type forecaster struct {
 	made    *forecast     // until the surveyor has taken it
 	toStudy []model.Input // until the solver is free
 	studies bool          // the solver is at work on those
+
+	readers  []int                      // the indices of the agents whose first briefs this replica previews
+	previews map[int]*contingency.Brief // by index, until each is sent
 }
 
 // A forecast is the network that an interval is expected to open on.
@@ -84,7 +88,7 @@ func (f *forecaster) begin(it *interval) {
 			return
 		}
 	}
-	f.roster, f.making = it.roster, true
+	f.roster, f.making, f.previews = it.roster, true, nil
 	made := &forecast{interval: it.number, roster: it.roster}
 	f.out.start(Surveying, func() (func(), time.Duration) {
 		ok := false
@@ -160,10 +164,17 @@ func (f *forecaster) take(it *interval) *message.Skeleton {
 }
 
 func (f *forecaster) study() {
-	inputs := f.toStudy
+	inputs, readers, roster := f.toStudy, f.readers, f.roster
 	f.toStudy, f.studies = nil, true
 	f.worker.runAside(Surveying, func(solver *coordinator.Solver) func() {
-		solver.StudyHeld(inputs)
-		return func() {}
+		made := solver.StudyHeld(inputs, readers)
+		return func() {
+			f.previews = map[int]*contingency.Brief{}
+			for i, preview := range made {
+				if preview != nil && f.roster == roster {
+					f.previews[readers[i]] = preview
+				}
+			}
+		}
 	}, func() {})
 }

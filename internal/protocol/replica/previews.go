@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -72,12 +73,42 @@ func (s *surveyor) sendPreviews() {
 		return func() {
 			for i, preview := range made {
 				if preview != nil && s.it == it && !s.hasFinalRound() {
-					s.out.Post(it.agent(readers[i]), &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: preview})
-					s.previews.sentTo = append(s.previews.sentTo, it.agent(readers[i]))
+					s.postPreview(readers[i], preview)
 				}
 			}
 		}, 0
 	})
+}
+
+func (s *surveyor) postPreview(index int, preview *contingency.Brief) {
+	s.out.Post(s.it.agent(index), &message.Forecast{Skeleton: s.skeleton.Digest(), Preview: preview})
+	s.previews.sentTo = append(s.previews.sentTo, s.it.agent(index))
+}
+
+// firstReaders is this replica's share of the agents, if no dispatch has been solved on the skeleton that it has forecast.
+func (s *surveyor) firstReaders() (readers []int) {
+	roster := s.it.roster
+	for index := s.self.party.ID - 1; s.isNew && index < len(roster.Agents); index += len(roster.Replicas) {
+		readers = append(readers, index)
+	}
+	return readers
+}
+
+// sendFirstPreviews sends each once its reader has the skeleton, which it needs sooner. They are of no use after a dispatch.
+func (s *surveyor) sendFirstPreviews() {
+	f := s.forecaster
+	if len(f.previews) == 0 {
+		return
+	}
+	if !s.isNew || f.roster != s.it.roster || s.hasFinalRound() {
+		f.previews = nil
+	}
+	for _, index := range slices.Sorted(maps.Keys(f.previews)) {
+		if l := s.library.link(s.it.roster.Region(index)); l.connected && slices.Contains(l.agentStatus.Skeletons, s.skeleton.Digest()) {
+			s.postPreview(index, f.previews[index])
+			delete(f.previews, index)
+		}
+	}
 }
 
 // newPreviewer takes the topologies of the regions that have switched, by index.

@@ -57,7 +57,9 @@ func (s *surveyor) step() {
 	s.forecaster.step(it)
 	if expected := s.forecaster.take(it); expected != nil {
 		s.skeleton, s.isNew = expected, expected.Digest() != s.skeleton.Digest()
+		s.forecaster.readers = s.firstReaders()
 	}
+	s.sendFirstPreviews()
 	due := s.tick.Due(s.clock.Running, limits.Tick)
 	changed := it.register.Opened() && (due || s.networks == nil) && s.follow()
 	if s.skeleton == nil || !changed && !due {

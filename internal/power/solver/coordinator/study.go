@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -15,11 +16,19 @@ func (s *Solver) Study(in []model.Input) (done bool) { return s.StudyFlows(in, a
 // StudyFlows is Study for the flows of an update, which may be nil. A leader screens its own update as it solves,
 // and so has little left to work out when the answers come. This gives a witness the same start.
 func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
-	return s.study(in, func(*market.Problem) *model.Update { return u })
+	_, done = s.study(in, func(*market.Problem) *model.Update { return u })
+	return done
 }
 
 // StudyHeld is Study for inputs that are all stand-ins, at the flows that their injections cause.
-func (s *Solver) StudyHeld(in []model.Input) { s.study(in, heldFlows) }
+// It returns a preview of the first brief for each region at some indices, or none.
+func (s *Solver) StudyHeld(in []model.Input, readers []int) []*contingency.Brief {
+	flow, _ := s.study(in, heldFlows)
+	if flow == nil || len(readers) == 0 {
+		return nil
+	}
+	return flow.FirstPreviews(readers)
+}
 
 // heldFlows returns an update that has just the angles. Whatever an island's injections leave over goes to its first bus.
 func heldFlows(m *market.Problem) *model.Update {
@@ -35,27 +44,29 @@ func heldFlows(m *market.Problem) *model.Update {
 	return u
 }
 
-func (s *Solver) study(in []model.Input, flows func(*market.Problem) *model.Update) (done bool) {
+// study returns the flow that it has screened, or nil.
+func (s *Solver) study(in []model.Input, flows func(*market.Problem) *model.Update) (_ *contingency.Flow, done bool) {
 	s.allow(s.TimeLeft)
 	m, err := s.market(in)
 	if err != nil || !s.screens(in) {
-		return true
+		return nil, true
 	}
 	s.factorBoth(m)
 	if resonance(m) != nil {
-		return true
+		return nil, true
 	}
 	views, err := s.survey(m)
 	if err != nil {
-		return true
+		return nil, true
 	}
 	u := flows(m)
 	fits := func(slice model.Slice, e *model.Equivalent) bool { return len(slice.Angles) == len(e.Buses) }
 	if u == nil || mostlyWild(views) || !slices.EqualFunc(u.Slices, m.Equivalents, fits) {
-		return false
+		return nil, false
 	}
-	s.flowAt(u, views).Screen()
-	return true
+	flow := s.flowAt(u, views)
+	flow.Screen()
+	return flow, true
 }
 
 // factorBoth factors a new network and its skeleton side by side. Each remembers a failure for whoever needs it next.
