@@ -128,10 +128,25 @@ Slow replicas were the worse case, and we had not expected it. Each row adds one
 | A replica passes on only a plea that outlasts its own lag. | 5 | 2 |
 | Its keeper, which pauses while the rounds need a slow disk, runs while a seal waits for it. | 4 | 3, in 19 to 29 s |
 
-The last moves came from writes that the pause had held up through a whole interval. A speaker now begins to count afresh at each outcome, and a paused replica passes on no plea. Syncs of 3.5 s then lost no interval on the one seed that was played. But [seven seeds of twelve do lose one](../reviews/attack-standbys.md#slow-replicas), which is R39.
-A pool with standbys is still slower on such disks: with syncs of 1 s an interval takes up to 21 s, against 6 s.
+The last moves came from writes that the pause had held up through a whole interval. A speaker now begins to count afresh at each outcome, and a paused replica passes on no plea. Syncs of 3.5 s then lost no interval on the one seed that was played. But [seven seeds of twelve did lose one](../reviews/attack-standbys.md#slow-replicas), which was R39.
+
+**The cause was starvation, and not the length of the wait.** A replica answers only for the newest write that it has been offered. A feed that was quicker than its syncs kept moving that, and in one trace a replica gave no receipt for 28 s while the seal waited.
+A speaker now writes no later change until the open interval's record is confirmed. That takes seeds 1 to 12 from seven with a refusal to none, and 13 to 36 have none either. It was run only together with the cure of R40, which by itself had made seed 1 fail too.
+Those intervals take 17 to 48 s, against 18 to 39 s with no standbys, and 9 of the 36 seeds still have up to four moves. We did not try having a replica answer for an older write, since that would change every pool's messages.
 
 On real processes, 70,000 buses in 40 regions, one of 15,000, on lines of 10 Mbit/s, had no move in a cold interval, two calm ones and a switching.
+
+## A speaker whose clock is behind
+
+It was heard, and by its own clock nothing was due, so it kept the role while its region was left out (R35).
+
+- **The replicas could compare the two copies' clocks.** Not built: a status that has waited for a slow sync looks like a slow clock, and would move the role.
+- **The copy judges itself.** The replicas already tell the time to an agent that is behind by more than the patience, and a late message only makes that gap seem smaller. A copy that most replicas have told is unfit, like one with no feed: it pleads, and heeds no plea. That is `unfed` in `model/moving`, and needs no new message.
+
+A jump of ten minutes then showed a second fault. The pause in pleading after a long step was counted by the time of day, so a clock that went back silenced every plea for as long.
+
+We put one speaker's clock back by 6, 30 and 600 s, at four moments from 10 s before the opening to its first round. All twelve runs covered every region within 1.4 s, with one move.
+With both copies' clocks put back there is one move, and the region is left out, as one with no standby is. A clock that is behind by less than the patience moves nothing, and delays the interval by as much.
 
 ## What a takeover must not bid
 
@@ -149,6 +164,7 @@ A standby is seated by any outcome of its roster, whether or not it runs, and re
 
 That is a check of the commands, and not a rule of the protocol. The way out needs no outcome: make the standbys again from their first copies, and start them.
 Seating a standby only once it has signed would need a record of that in each outcome, and a new model. It would not help against one that stops a moment later.
+So as many as `consent` takes can use up all that the pool has to spare, and the next fault stops it. That is R42.
 
 ## The cost at 400 regions
 
@@ -158,19 +174,44 @@ These are `goc10000-400-wan`, with `tieline drill --standbys` and without, in tu
 | --- | --- | --- | --- | --- |
 | as first built, with `Busy` | 0.60, 0.62, 0.65 | 0.80, 0.83, 0.84 | 1.34 | 24 to 26 |
 | with the three changes below | 0.57, 0.57, 0.58 | 0.63, 0.65, 0.70 | 1.14 | 13 to 16 |
+| the same, at 04500fee | 0.60, 0.60, 0.62 | 0.67, 0.72, 0.79 | 1.21 | |
+
+The three pairs of the last row have ratios of 1.11, 1.21 and 1.29, so the margin to a quarter is thin on shared cores.
 
 - Each half key was derived again for every signature, which takes a multiplication in G2. It is now derived once.
 - A follower gets no certificates in an interval's first four rounds.
 - `Busy` goes only to a replica that has been sent nothing for 0.5 s, and a `Watch` answers only a word that has just come.
 
-The three were timed only together. The last two cut the standbys' processor time from 22.2 to 20.7 s on a busy machine, so most of the gain is the first's. The second row also has a cold start of five rounds and not ten, which its processor time includes.
+The three changes were timed only together. The last two cut the standbys' processor time from 22.2 to 20.7 s on a busy machine, so most of the gain is the first's. The second row also has a cold start of five rounds and not ten, which its processor time includes.
 A follower still costs about 25 messages an interval. Briefing only as many followers as the quorum needs would save half of those. We did not build it, since the rest would be asked late just when many copies have failed.
 
 ## A region with no standby
 
-Its seal does not wait for the vault, so its saved bid can have a change that was never confirmed, which is L5. We tried the wait for every region.
-`TestAgentsWithSlowDisksAndSteadyFeedsHaveTheirIntervalsSaved` then leaves a region out, and every pool would have the slowness on slow replicas that is shown above. A lost export is the smaller harm.
-To end it at no cost, the entries would have to travel ahead of the seal, and a new run would have to find entries that no note names.
+Its seal does not wait for the vault, so its saved bid can have a change that was never confirmed, which is L5. **That cannot be ended while such a pool keeps its messages and its speed.**
+The disk can be lost just as the seal leaves. So before the dispatch is saved, a correct party must have the bid's changes on its disk, and somebody must know that. That leaves three ways:
+
+| | what it costs a pool with no standby |
+| --- | --- |
+| Bid only confirmed changes. | An input that comes just before the opening moves to a later interval. On demand, every opening waits for a write. |
+| The seal waits for the vault. | See below. |
+| The seal names the write, and the replicas give no receipt until they hold it. | New fields and checks, and the same wait for the entries and a sync, at the replicas. A new run must also find entries that no note names. Not built. |
+
+Without any wait, a new run could still take up entries that happened to arrive. That would make L5 rarer, but not end it.
+
+[The second way](standbys-wait-for-all.patch), which applies to 04500fee, was built twice. It has no intent, no wait unless a change is unconfirmed, and the cure of R39. One form waits only until a majority have the note, which is not safe against a liar.
+These are seven regions in the simulator, each with a change at the opening: the range of six intervals over three seeds, in seconds.
+
+| | no wait | until a majority have the note | until it is confirmed | messages, with no wait and with the last |
+| --- | --- | --- | --- | --- |
+| calm | 0.30 to 0.32 | 0.32 to 0.36 | 0.34 to 0.36 | 264 to 270; 270 to 282 |
+| the replicas' syncs take 20 ms | 0.44 to 0.52 | 0.46 to 0.56 | 0.50 to 0.60 | 264 to 283; 279 to 298 |
+| a replica is down | 0.26 to 0.32 | 0.30 to 0.36 | 0.50 to 0.74 | 221 to 233; 270 to 420 |
+| the replicas' syncs take 1 s | 5.7 to 7.0 | 9.7 to 12.1 | 9.8 to 12.2 | 856 to 997; 1,565 to 1,790 |
+| the agents' syncs take 0.6 s | 4.0 to 5.5 | 3.4 to 4.9 | 3.8 to 4.9 | 511 to 675; 624 to 785 |
+| the agents' syncs take 3.5 s | 26 to 34 | 26 to 35 | 26 to 35 | 1,453 to 2,513; 1,616 to 2,550 |
+
+So the safe wait costs an eighth when all is calm, and doubles an interval with a lost site. We had blamed the agents' slow disks, but with later changes held back those cost no time.
+A lost export of a change that never got 204 is the smaller harm, and an operator who disagrees can run a standby.
 
 ## What has been run
 

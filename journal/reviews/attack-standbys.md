@@ -13,19 +13,19 @@ Most finds have one cause: **code that knows of regions or speakers, where it ha
 | 4 | A pool of three refused every interval, after 214 claims in two, beside a sound standby. | A speaker that crashes at each opening, and is back within a second | A restarted copy claimed at once, and so was never missed. At its second restart in an open interval the other copy now comes first. |
 | 5 | An interval took 17 s. | A follower that restarts while its half is needed | The leader skipped only the round numbers that speakers had reserved. It now skips the followers' too. |
 | 6 | The role moved every 2 s until the interval ended. | Files that stop at both copies, under `wait_for_inputs` | Rule 12 asked whether a copy was fed when it pleaded, and not when it claimed. It now moves there and back once in an interval. |
-| 7 | A replica queues a receipt for each offer, up to 4,000 a second, while its vault is paused. **Open: R40.** | A lying follower | [A patch](attack-standbys-receipts.patch) owes it one. See 9. |
-| 8 | A region is left out beside a sound standby. **Open: R35.** | A speaker whose clock is behind | See below. |
-| 9 | Intervals are refused that a pool with no standbys saves. **Open: R39.** | Syncs of 3.5 s at every replica | See below. |
+| 7 | A replica queues a receipt for each offer, up to 4,000 a second, while its vault is paused. This was R40. | A lying follower | It is now owed one. |
+| 8 | A region is left out beside a sound standby. This was R35. | A speaker whose clock is behind | See below. |
+| 9 | Intervals are refused that a pool with no standbys saves. This was R39. | Syncs of 3.5 s at every replica | See below. |
 
 ### A speaker whose clock is behind
 
 It is heard, and does not plead, since by its clock nothing is due. Four seconds delay the interval by as much. With thirty, a pool of four leaves the region out, and a pool of three waits.
-The replicas know, from its heartbeats, and could call it silent. But two copies often share a source of time, and would then pass the role to and fro. A cure must compare their clocks, and belongs in `model/moving` first.
+The replicas know, from its heartbeats, and could call it silent. But two copies often share a source of time, and would then pass the role to and fro. A cure must compare their clocks, and belongs in `model/moving` first. [It has since been cured](../decisions/standbys.md#a-speaker-whose-clock-is-behind).
 
 ### Slow replicas
 
-`TestReplicasWhoseSyncsTakeSecondsSaveTheIntervalsOfAPoolWithStandbys` plays seed 1, and passes. Of seeds 1 to 12, seven refuse one of four intervals, and none does without standbys. The cause was not traced; the seal's wait for the vault is the likely one.
-The patch for 7 only merges a follower's receipts, and yet makes seed 1 fail too. It waits for a cure of this, so that the test stays as it is. It applies to 614122b0.
+The test of such disks played seed 1, and passed. Of seeds 1 to 12, seven refused one of four intervals, and none did without standbys.
+[The cause has since been traced and cured](../decisions/standbys.md#slow-steps-disks-and-lines), and the test plays all twelve.
 
 ## What the simulator has gained
 

@@ -116,3 +116,11 @@ func TestALaterChangeIsWrittenOnlyOnceTheRecordIsConfirmed(t *testing.T) {
 		t.Error("the change is never written")
 	}
 }
+
+func TestTheChangesOfABidAreWrittenBeforeItsRecordIsMade(t *testing.T) {
+	b := closedWithStandby(t)
+	b.cfg.Book, b.vault.record = oneChange{}, record{}
+	if b.writeBook(); b.vault.written != 1 {
+		t.Error("the record would lack a change that is in the bid")
+	}
+}
