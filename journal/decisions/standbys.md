@@ -226,8 +226,21 @@ A lost export of a change that never got 204 is the smaller harm, and an operato
 
 In 7 of those 100 seeds the old speaker had a change on its way when the test cut it off, and rightly did not seal. The test demands its seal, so it now stops that feed a second sooner.
 
-The first row was run before the second reading's fixes, and the others after the first of them. A seed takes 1 to 2 s of a core, and only the first two rows had 2,000.
+The first row was run before the second reading's fixes, and the others after the first of them. A seed takes 0.5 to 3 s of a core.
 A pool with no standby had the same frames at the same times in 12 seeds of mixed faults, with half votes and without. That was not repeated after `Busy`, which only a speaker with a standby sends.
+
+These were run with the cures of R35, R39 and R40, on top of a71e1d42. None failed.
+
+| in the simulator | seeds | result |
+| --- | --- | --- |
+| Either copy is lost at some message; a third of the speakers and a replica are lost | 194000 to 195999, each | as above |
+| The split, the leader that keeps the old speaker, the liar, the flapping link, and the enrolment in a partition | 191000 to 192999, each | pass |
+| Every kind of drawn pool, with standbys | 400: the first 50 of each 250 from 194000 | no promise broken |
+| 40 regions lose a replica and 14 speakers | 193000 to 193002 | saved in 2.3 to 2.6 s |
+| 1,000 handovers | one run | as above |
+| Mixed faults in a pool with no standby | 5 to 8 | the same frames at the same times as without those cures |
+
+The rows below were run again at 04500fee, and passed, but for the one of 40 regions, which was not repeated.
 
 | on real processes | result |
 | --- | --- |
