@@ -13,9 +13,13 @@ The replicas need the region's network before its agent has ever run. No other a
 | Have the member encrypt it. | A founder enrols before it knows any replica's key. |
 | **The enrolment's file has it, and the clerk encrypts its key for the replicas.** | The clerk sees it. With one file from each founder and no reply, whoever assembles must: it could name a replica of its own. |
 
-Only the last was built. The member signs the cipher text, so the clerk can withhold it and cannot forge it. `confirm` and `consent` refuse a roster that lacks one.
+The last was chosen. The member signs the cipher text, so the clerk can withhold it and cannot forge it. `confirm` and `consent` refuse a roster that lacks one.
 An auditor is shown the key only for the first dispatch that rests on it. That dispatch names the stand-in by its digest, and it is then stored, fetched and audited like a signed one.
 The standard library's HPKE draws its own randomness, which would keep the simulator from replaying a seed. So `envelope` puts the same primitives together.
+
+A member that enrols again does know the replicas' keys, so we had it [wrap the key itself](../reviews/twenty-five/member-wraps-its-key.patch). Its clerk could then read nothing, and so could check nothing.
+`propose` drafted a roster whose map had an interface on the wrong branches, which it declines today (`recut.txtar`). By reading, it would also take a limit that nobody keeps, or a stand-in that cannot be held.
+That trades a leak that an operator can avoid for a wrong dispatch. The replicas would have to make those checks before anyone consents. Founders would gain nothing either way.
 
 ## What it says
 

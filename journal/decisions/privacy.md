@@ -106,6 +106,8 @@ No bus load is sent as such, and few offers are. The schedule of a network outsi
   That window widens eightfold for each round after the first that still lacks one of the region's offers. An offer is bid again until its price changes.
 - Every other offer to within $1/MWh, or 6 cents if it is near the price. ADMM rounds [blur offers](../../internal/power/region/blur.go) as much, but not limits or curvature, and end with bids in a window of one cent.
 - **The whole curve, the reserve offers, the limits and the ramp rates of a generator that offers reserve,** if any of its offers is in the window. One at $0 always is while that reserve is cheap. So where reserve is offered free, expect the replicas to see every such generator.
+  We had it [bid only the pieces near its output or its price](../reviews/twenty-five/near-pieces-of-a-plant.patch), on `2k+reserves=5+curves=16` and the same at `10k`, with seed 70701 and four intervals. The costs were the same to the cent.
+  The share of such pieces in the closing rounds fell only from 58% to 49%, and from 35% to 31%, and one calm interval took two rounds for one. Judged without the rooms' prices, a piece was missed, and one interval of each took 12 rounds.
 - Its stand-in, in every interval: its lines with their reactances and ratings, and each bus's net injection. With the published outputs, that gives **the load at every bus**. If the pool may lose a unit, it also has the sum of `pmax` at each bus.
 - In a large report, the bus of each offer that it bids. Shift factors and a stand-in tell that too. A false mesh can say nothing that false shift factors could not.
 - **All its loads, offers and lines, in an interval that ends in a [central solve](../../docs/protocol.md#how-the-rounds-find-the-optimum).** That is logged as `disclosed`. **Any one agent can bring it about,** and [so can a leader](../reviews/attack-time.md#held).

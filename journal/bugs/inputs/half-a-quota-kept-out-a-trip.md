@@ -11,3 +11,6 @@
 **Test.** `TestAForecastForWhichThereIsNoRoomKeepsOutNoTripAndNoRemoval`, `TestTheLastOfTheQuotaIsKeptForTrips` and `TestAnAgentThatCannotConfirmOrThatSitsOutIsNotReady`.
 
 **Cost.** A region that outgrows its quota has fewer days of history at the replicas.
+
+**What was tried.** We had [the replicas keep all the past for its period](../../reviews/twenty-five/keep-all-the-past.patch). A feed of a fifth of the quota a day then had a write left unconfirmed within the week, and so did a region's next loads. Two tests that pass today failed so.
+In the same patch far rows never wait, which gives them to a standby. But they then take the room that is kept for trips, and three tests of that failed. A bounded disk must drop either the old or the new.

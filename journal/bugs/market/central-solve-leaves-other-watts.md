@@ -37,6 +37,16 @@ Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At t
 Very short lines now [keep their digits](../../decisions/equal-shares.md#very-short-lines), and we know of no other such factor.
 
 No more than 800 W a unit is put back if no untilted take-back passes. In the nine of those 31 that we traced, the take-back also moves that region's flat offers far, and the checks let an offer keep another's tilt only if it stays put.
-To let it stay where its tilted price calls for should cure those, and was not built. [What else we weighed](../../decisions/equal-shares.md#a-second-vector). `TestARegionThatCannotBeUntiltedAndIsTakenFarBackLeavesNoOthersOffTheirShares`
+`TestARegionThatCannotBeUntiltedAndIsTakenFarBackLeavesNoOthersOffTheirShares`
+
+We built two looser checks, and [weighed others](../../decisions/equal-shares.md#a-second-vector). Each lets replicas that all lie move over ten times what the bug does, between two equal offers of 3,000 MW that have no such region beside them.
+
+| such an offer may | pools of 1,000 off their shares | what those replicas move |
+| --- | --- | --- |
+| only stay put, as today | 31 | under 1 kW |
+| make any move that `MayMoveMW` allows | 0 | 1.12 MW |
+| also [end where its tilted price calls for](../../reviews/twenty-five/follow-the-tilted-price.patch) | 12, and the failing test's is one | 0.66 MW |
+
+The tests of take-backs, tilts and shares all passed the last, since none made up tilted prices where nothing calls for them. `TestReplicasThatAllLieCannotChooseByWayOfMadeUpTiltedPrices` now does.
 
 Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.

@@ -36,5 +36,7 @@ In intervals 1 and 4 the starts now agree as closely. `TestATakeBackDoesNotDepen
   `TestATakeBackThatAPlantCutsDoesNotDependOnItsRoomsPrices` shows 2.6 W and $0.00003. Full lines could magnify that. None of the four intervals above has such a cut.
 - By reading, a full room that the auction left with no price cannot be given one. That matters only if another bid of the plant is also within the take-back's move of its offer.
 
+We had a plant that cannot be contented [keep the nearest prices](../../reviews/twenty-five/keep-the-rooms-prices.patch), where it undoes them. Two of the test's three starts then agreed. The one that leaves a room with no price was still 0.5 W apart, so the leader keeps a choice.
+
 To cure both, give the rooms prices that follow from the buses' and the requirements' alone, and have witnesses insist on those. An amount that rounding has left beside its bound must then count as at it:
 the two starts differed by up to 83 marginal bids.

@@ -14,7 +14,8 @@ From format 4, the part of such a change that [the holders' figures confirm](../
 
 **Still open.** That part is shared among the ties as if each holder's gateways were one bus, since what flows between those is its word alone. Each member's net MW are right.
 But if one holder's gateways have different prices, members still settle that difference on some of the flow: $504/h of $3,053 in one of six seeded grids. `TestMembersSettleAlikeWhetherTheNeighboursOwnFlowIsEnrolledOrGiven` is expected to fail.
-To route it gateway by gateway would be exact, but the ruling would then take each gateway's load on its holder's word. Two opposite false ones cancel in every sum that others can confirm,
+We [routed it gateway by gateway](../../reviews/twenty-five/route-by-gateway.patch), and all six grids then settled alike to within $0.50/h. But in that one grid a holder gained $2,685/h by stating 1,000 MW more at one gateway and less at another, with no output changed.
+The ruling then takes each gateway's load on its holder's word. Two opposite false ones cancel in every sum that others can confirm,
 and would take any MW off one of its ties and put them on another. The holder could so choose what its neighbours owe it. An exact cure needs every holder to be given every gateway's load, so that the pool can rule on those too.
 
 **Test.** `TestMembersDoNotPayEachOtherForTheNeighboursOwnFlow` and `TestMembersDoNotPayEachOtherForAChangeInTheNeighboursOwnFlow`.

@@ -15,6 +15,10 @@ A liar that is the last to go keeps the say that it had while it was alone: it c
 **Still open.** A holder whose set points an amendment makes impossible to hold, as by retiring a unit, is undispatched, and its stand-in goes with its date. If it was the last to go, an earlier holder's figure decides again, up to the size of the enrolled one.
 The last ruling is then in no stand-in. It would have to be an input of each round, or be carried into the enrolled stand-in, whose basis would then need the lapsed one. Neither was built.
 
+**What was tried.** We refitted the other absent holders at that amendment, so that [their stand-ins keep the last ruling](../../reviews/twenty-five/kept-ruling.patch). The test's pool then stays on +2 MW, where it goes back to -2. The referee, which has today's rule, was not changed, and so stops that run.
+But a part need not be on the ruling: a holder may stay on its own figure. `grid.Rule` then put one holder's 900 MW on the gateways of another that had enrolled 50, which no liar can do today.
+Held to the size of the enrolled figure, the kept ruling is safe and has the right sign, but any larger schedule still shrinks. That half of a cure would take a new field in the format, and was left out.
+
 **Test.** `TestAScheduleStaysWhenItsLastHolderGoesDown`, `TestTheRulingsStayOnceEveryoneWithASayIsAbsent`, `TestTheNewestScheduleOutlastsItsHolders`, `TestAScheduleThatOutlastsAllItsHoldersIsRerunExactly` and `TestAHolderDatesItsSchedulesByTheirInterval`.
 `TestTheNewestScheduleOutlastsAnAmendmentThatLeavesItsHolderUndispatched` is expected to fail.
 

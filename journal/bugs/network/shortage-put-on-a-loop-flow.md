@@ -18,6 +18,7 @@ That bound kept nothing from a liar unless the pool limits offers, since two off
 One false load adds nothing to it beyond the true flow at the holder's other gateways.
 
 **Still open.** Under an offer cap or floor the bound stays. The pool gets the same reports whether such a flow is true or false, so it cannot both serve every true one and hold every member to the cap.
+We [took the bound away](../../reviews/twenty-five/all-inner-flow-firm.patch), for flow that balances. The case below was then served, and the tests of gateways, firm flow and caps still passed. By reading, two opposite bids of any size then pass the cap, so we left it out. No such liar was played.
 `TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShedUnderAnOfferCap` is expected to fail.
 
 **Test.** `TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe`, `TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShed` and `TestAFalseLoadAtAGatewayLeavesADispatch`.

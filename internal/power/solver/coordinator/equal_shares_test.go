@@ -263,3 +263,37 @@ func TestOffersThatCannotBeEvenedLeaveNoOthersOffTheirShares(t *testing.T) {
 		wantNear(t, "the output of generator 1", p.solve(t, data).dispatch.MW[1], 150, 1e-6)
 	}
 }
+
+// The replicas make up tilted prices. One unit follows those, and the other its untilted price.
+func TestReplicasThatAllLieCannotChooseByWayOfMadeUpTiltedPrices(t *testing.T) {
+	data, worstMW := tiedTriangle(func(s *sketch) { s.gens[1].C1 += 1e-10 }), 0.0
+	for i := range data {
+		data[i] = data[i].Under(grid.DefaultMarket(), nil)
+	}
+	lies := 0
+	for mw := 1e-3; math.Abs(mw) < 2; mw *= -1.5 {
+		g, err := newTable(true).play(data, nil, takingBack(func(m *market.Problem, p, d *market.Point) {
+			if !d.Untilted || dense.Within(0, m.Taken(d.TakenMW, 0)...) || dense.Within(0, m.Taken(d.TakenMW, 1)...) {
+				return
+			}
+			d.Tilted, lies = m.NewPoint(), lies+1
+			for i, by := range []float64{mw, -mw} {
+				backMW := m.Taken(d.TakenMW, i)
+				n := slices.IndexFunc(backMW, func(mw float64) bool { return mw != 0 })
+				backMW[n] += by
+				slope := m.In[i].Bids().At(n).BackSlope(m.Taken(p.TakenMW, i)[n])
+				if i == 0 {
+					d.Tilted.Multipliers[0] = backMW[n] / slope
+				} else {
+					d.Multipliers[0] -= by / slope
+				}
+			}
+		}), NewSolver(hard), NewSolver(hard))
+		if err == nil {
+			worstMW = max(worstMW, math.Abs(g.results[1].Outputs.Gens[0].MW-100))
+		}
+	}
+	if lies == 0 || worstMW > 1e-3 {
+		t.Errorf("%d lies moved %g MW", lies, worstMW)
+	}
+}
