@@ -27,9 +27,17 @@ These are like them, but were not among the 25.
 
 ## The scripts of earlier bugs
 
-RESULTS
+These were run on e47bfc07, on a very busy machine. The four scripts and five cases of e9d505af pass.
+Its `upgrade-with-plans` upgrades party by party, which format 5 does not allow, so it cannot tell. The scene `running` of `scripts/check-upgrade` takes its place.
 
-[Twelve are restated](twenty-five/scripts.patch): three for the switch to format 5, two with `--ramp-minutes`, and seven with `pool recut`. One of those now looks for a link under its permanent number. The patch has had no second reader.
+| of the 100 scripts of 55123b86 | |
+| --- | --- |
+| 77 | They pass as they are. One needs a Python 3.9. |
+| 11 | They pass once restated. |
+| 11 | Their subject is gone. |
+| `year-of-rows-stalls-the-agent` | It fails, as R10 says. The start took 21 s. |
+
+[Eleven are restated](twenty-five/scripts.patch): three for the switch to format 5, two with `--ramp-minutes`, and six with `pool recut`. One of those now looks for a link under its permanent number. The patch has had no second reader.
 
 The subject of each of these is gone, as a rule with `takeover`. Its test has the same hazard for a copy of a folder, or for a standby that runs.
 
