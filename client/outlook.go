@@ -134,19 +134,34 @@ func (c *Client) fetchAdvice(ctx context.Context, r replica, k tables.AdviceKey)
 }
 
 // Outlook returns the newest advice for each interval to come, in order. The last few may be from an earlier outlook
-// than the first, or be missing: see their After. It fetches only what the last call did not return.
+// than the first, or be missing: see their After. One that the newest outlook has refused is missing.
+// It fetches only what the last call did not return.
 func (c *Client) Outlook(ctx context.Context) ([]*Advice, error) {
 	lists, err := c.listAdvice(ctx, "")
 	if err != nil {
 		return nil, err
 	}
 	passed := c.passed(ctx, lists)
-	found, err := c.fetchListed(ctx, lists, func(k tables.AdviceKey) bool { return k.After <= passed && passed < k.Interval })
+	found, err := c.fetchListed(ctx, lists, func(k tables.AdviceKey) bool {
+		return k.After <= passed && passed < k.Interval && !c.refusedSince(k, lists)
+	})
 	if err != nil {
 		return nil, err
 	}
 	c.outlook.Store(new(slices.Clone(found)))
 	return found, nil
+}
+
+// refusedSince reports whether a later outlook has found no dispatch for some advice's interval. No signature
+// shows that, so it takes a majority's word.
+func (c *Client) refusedSince(k tables.AdviceKey, lists []adviceList) bool {
+	saying := 0
+	for _, list := range lists {
+		if slices.ContainsFunc(list.Refused, func(r tables.AdviceKey) bool { return r.Interval == k.Interval && r.After > k.After }) {
+			saying++
+		}
+	}
+	return saying >= c.enough()
 }
 
 // passed is the newest interval that is committed, of those that the lists speak of. One replica may lag, or lie in
@@ -187,6 +202,7 @@ func (c *Client) OutlookAfter(ctx context.Context, interval uint64) ([]*Advice, 
 type adviceList struct {
 	Committed uint64             `json:"committed"`
 	Advisory  []tables.AdviceKey `json:"advisory"`
+	Refused   []tables.AdviceKey `json:"refused"`
 
 	none bool // it says that the pool has no outlook
 }
@@ -203,7 +219,7 @@ func (c *Client) listAdvice(ctx context.Context, query string) ([]adviceList, er
 		if err := document.Parse(body, maxListValues, &list); err != nil {
 			return list, err
 		}
-		if len(list.Advisory) > pool.MaxOutlook {
+		if len(list.Advisory)+len(list.Refused) > pool.MaxOutlook {
 			return list, errors.New("it lists more intervals than an outlook has")
 		}
 		return list, nil

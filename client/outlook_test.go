@@ -11,6 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/fakeclock"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -59,6 +60,7 @@ func TestNoReplicaCanHideOrForgeAShortageToCome(t *testing.T) {
 			"all is past":     listing(`{"committed":99,"advisory":[]}`),
 			"nothing is past": listing(`{"committed":0,"advisory":[{"after":1,"interval":2},{"after":1,"interval":3}]}`),
 			"what nobody has": listing(`{"committed":2,"advisory":[{"after":2,"interval":4},{"after":70,"interval":71},{"after":9,"interval":4},{}]}`),
+			"all is refused":  listing(`{"committed":2,"refused":[{"after":2,"interval":4},{"after":3,"interval":3}]}`),
 			"too much":        listing(`{"advisory":[` + strings.Repeat(`{"after":2,"interval":4},`, 12) + `{}]}`),
 			"there is none": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 				http.Error(w, `{"code":"no_outlook"}`, 404)
@@ -77,6 +79,18 @@ func TestNoReplicaCanHideOrForgeAShortageToCome(t *testing.T) {
 			if err != nil || keysOf(list) != "{2 3}{1 4}" || list[1].ShortageMW == 0 {
 				t.Errorf("%s: the outlook has %s: %v", name, keysOf(list), err)
 			}
+		}
+	})
+}
+
+func TestOneReplicaCannotKeepAdviceStandingForAnIntervalThatIsRefused(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		p, c := advised(t)
+		refusal := p.Advise(pooltest.Calm, func(p *pooltest.Pool) *signed.Outcome { return p.Refuse(1, "infeasible") })[1]
+		c.replicas[1].Advise(refusal)
+		c.replicas[2].Advise(refusal)
+		if list, err := c.client().Outlook(c.ctx); err != nil || keysOf(list) != "{2 3}" {
+			t.Errorf("the outlook has %s: %v", keysOf(list), err)
 		}
 	})
 }

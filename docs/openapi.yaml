@@ -353,6 +353,14 @@ paths:
                   committed: {type: integer, description: The newest interval that has its outcome at this replica.}
                   asked: {type: integer, description: How many advisory intervals the pool asks for.}
                   advisory: {type: array, maxItems: 12, items: {$ref: "#/components/schemas/Forecast"}}
+                  refused:
+                    type: array
+                    description: The intervals to come for which the newest outlook found no dispatch. They have no advice. Only a replica gives this, and only without `after`.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [after, interval, reason]
+                      properties: {after: {type: integer}, interval: {type: integer}, reason: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/outlook/intervals/{n}:

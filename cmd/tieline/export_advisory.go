@@ -46,7 +46,7 @@ func (a *advisoryFlags) export(cmd *cobra.Command, flags *readingFlags, table *t
 		return err
 	}
 	if len(list) < a.count {
-		fmt.Fprintf(cmd.ErrOrStderr(), "The outlook has only %s.\n", plural(len(list), "interval", "intervals"))
+		fmt.Fprintf(cmd.ErrOrStderr(), "The outlook has only %s. A replica's /v1/outlook lists any that it has refused.\n", plural(len(list), "interval", "intervals"))
 	}
 	p, err = pool.ParseConfirmed(c.Pool(), p.Fingerprint()) // with the amendments that the client has met
 	if err != nil {

@@ -28,7 +28,9 @@ func (n *agentNode) advisoryInputs(_ pool.Base, interval uint64) (data *grid.Reg
 
 // advised takes an advisory outcome, with the region's own part. advisory is the pool that it verifies under.
 func (n *agentNode) advised(_ pool.Base, advisory *pool.Pool, d *message.Decision) {
-	if r := advisory.Current(); d.Latest.Saved() && d.Latest.Head.Roster == r.Hash && d.Part != nil {
+	if r := advisory.Current(); !d.Latest.Saved() {
+		n.advice.Drop(d.Latest.Span())
+	} else if d.Latest.Head.Roster == r.Hash && d.Part != nil {
 		n.advice.Add(r, d.Latest.Head, *d.Part)
 	}
 }
@@ -43,9 +45,6 @@ func (r *Replica) Outlooks() *outlooks.Shelf { return r.advice }
 
 // advised takes each advisory outcome, whole and in order. It may be a refusal.
 func (r *Replica) advised(base pool.Base, _ *pool.Pool, o *signed.Outcome) {
-	if !o.Saved() {
-		return
-	}
 	if err := r.advice.Add(&signed.Advice{Base: base, Outcome: *o}); err != nil {
 		r.log.event(machine.Event{Kind: machine.Trouble, Detail: "cannot keep an advisory dispatch: " + err.Error()})
 	}
@@ -57,6 +56,8 @@ func (r *Replica) collectOutlook(s scrape, committed uint64) {
 	if r.Pool().HasHadOutlook() {
 		coming, _ = r.advice.Coming(committed) // a folder that cannot be read shows as an outlook of no intervals
 	}
+	refused := len(r.advice.Refused(committed))
+	s.gauge("outlook_refused_intervals", "How many intervals to come the outlook has found no dispatch for.", float64(refused))
 	s.outlook(r.Pool().Current().Settings.Outlook, committed, coming, map[scarce]float64{})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tieline.dev/tieline/internal/lab/fakeclock"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -109,9 +108,6 @@ func TestTheOutlooksMetricsAreThoseOfItsAdvice(t *testing.T) {
 }
 
 func TestOlderAdviceDoesNotStandForAnIntervalThatIsNowInfeasible(t *testing.T) {
-	if openbug.Expect(t, `calm advice after interval 1 stands`) {
-		return
-	}
 	fakeclock.Test(t, func(t *testing.T) {
 		p := outlookPool(t, outlookIntervals, func(m *grid.Market) { m.ShortagePrice = 0 })
 		p.advice(1, 1, 3)
@@ -124,6 +120,17 @@ func TestOlderAdviceDoesNotStandForAnIntervalThatIsNowInfeasible(t *testing.T) {
 			if f.Interval == 3 && f.ShortageMW == 0 {
 				t.Errorf("the calm advice after interval %d stands, though the next outlook found that interval infeasible", f.After)
 			}
+		}
+		refused := p.replicas[1].Outlooks().Refused(2)
+		gauge := outlookGauges(p.replicas[1].collectOutlook, 2)["refused_intervals"]
+		if len(refused) == 0 || refused[0].Key != (tables.AdviceKey{After: 2, Interval: 3}) || gauge < 1 {
+			t.Errorf("it tells of the refusals %+v", refused)
+		}
+		p.until("an agent dropped its own older advice", func() bool {
+			return !slices.ContainsFunc(p.agents[1].nodes[0].advice.Coming(2), func(f *tables.Forecast) bool { return f.Interval == 3 })
+		})
+		if p.replicas[1].ledger.Last() != 2 {
+			t.Error("the agent kept it until the interval had passed")
 		}
 	})
 }

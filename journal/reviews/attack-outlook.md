@@ -6,7 +6,7 @@ Someone who wrote none of it attacked the outlook at d9731bb1, for about half an
 
 | | what happened | cause | now |
 | --- | --- | --- | --- |
-| W38 | With no shortage price, a region foretold more load than the pool could serve. The API went on showing no shortage, and the log said `the outlook is complete`. | That advisory interval is refused, and only dispatches are kept. So the outlook before it still speaks for it. | **Open.** Every party now logs the refusal and its reason. |
+| W38 | With no shortage price, a region foretold more load than the pool could serve. The API went on showing no shortage, and the log said `the outlook is complete`. | That advisory interval is refused, and only dispatches are kept. So the outlook before it still speaks for it. | Mended since, as below. |
 | R37 | One region ended an outlook before its first interval, and was not named or left out. | `attack.Bait` keeps every round from being the last. That forces a central solve, as in S7, and an outlook has none. | **Open.** |
 | | A restart in the idle time showed a region's stand-in, and so the load at its every bus, to the other agents. | They audit a region that an advisory dispatch goes without, as for any. SECURITY.md said so only of a region that shares its plans. | Mended. [An outlook has no audits.](../decisions/outlook.md#no-audits) |
 | | One replica could have `client.Outlook` return advice for intervals that had passed, once no newer outlook showed that. One that merely lagged would too. | The client took the lowest `committed` that any replica gave. | Mended. A higher claim counts with that interval's outcome. |
@@ -14,7 +14,8 @@ Someone who wrote none of it attacked the outlook at d9731bb1, for about half an
 | | A member's lines were still studied after their outlook had ended, on the cores that check the binding run's reports. | `study` looked at its context only while no core was free. | Mended. |
 | | The runbook said that the next outlook shows whether an operator's new plans were enough. | It does so only with `share_plans`. | Reworded. |
 
-**The cure for W38** is to keep and serve an advisory refusal, with an alert. Only dropping the older advice would leave a gap that nobody is told of, and a refusal for want of time would then drop a true warning.
+**The cure for W38** was to keep and serve an advisory refusal, with an alert. Only dropping the older advice would leave a gap that nobody is told of, and a refusal for want of time would then drop a true warning.
+Now the refusal takes the place of the older advice, `/v1/outlook` lists it unsigned, and `TielineRefusalAhead` fires whatever its reason. A client drops the older advice on a majority's word. The console shows only the gap.
 
 **R37 has no simple cure.** The baiting region says that it has converged, and its neighbours do not. Leaving out each region in turn would find it, at ten steps for each.
 

@@ -77,11 +77,16 @@ func (s *Server) outlook(w http.ResponseWriter, req *http.Request) error {
 			list[i].Regions = nil
 		}
 	}
+	var refused []outlooks.Refusal
+	if shelf, atReplica := s.config.Outlooks.(*outlooks.Shelf); atReplica && after == 0 {
+		refused = shelf.Refused(committed)
+	}
 	return writeJSON(w, http.StatusOK, struct {
-		Committed uint64            `json:"committed"`
-		Asked     int               `json:"asked"`
-		Advisory  []tables.Forecast `json:"advisory"`
-	}{committed, s.settings().Outlook, list})
+		Committed uint64             `json:"committed"`
+		Asked     int                `json:"asked"`
+		Advisory  []tables.Forecast  `json:"advisory"`
+		Refused   []outlooks.Refusal `json:"refused,omitempty"`
+	}{committed, s.settings().Outlook, list, refused})
 }
 
 // advisoryInterval serves a bare document, which can be saved and verified as it is.

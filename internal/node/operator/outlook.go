@@ -37,6 +37,13 @@ func (o *Outlook) Add(r *pool.Roster, head *dispatch.Head, part dispatch.Part) {
 	o.advice = slices.Insert(o.advice, at, &ownAdvice{r, head, part})
 }
 
+// Drop forgets the older advice for some intervals that an outlook has refused.
+func (o *Outlook) Drop(first, last uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.advice = slices.DeleteFunc(o.advice, func(old *ownAdvice) bool { return first <= old.head.Interval && old.head.Interval <= last })
+}
+
 func (o *Outlook) coming(committed uint64) []*ownAdvice {
 	if o == nil {
 		return nil

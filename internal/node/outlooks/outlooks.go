@@ -112,7 +112,7 @@ func (s *Shelf) list(k Key, size int64) {
 	s.heldBytes += s.files[at].bytes
 }
 
-// Add keeps an advisory dispatch that has been verified, unless it has one of that name, and drops what is too old or has no room.
+// Add keeps an advisory dispatch or refusal that has been verified, unless it has one of that name, and drops what is too old or has no room.
 func (s *Shelf) Add(a *signed.Advice) error {
 	folder, err := s.load()
 	k := tables.KeyOf(a)
@@ -175,6 +175,15 @@ func (s *Shelf) keys(first, last uint64) (keys []Key) {
 
 // Get reads an advisory dispatch back.
 func (s *Shelf) Get(k Key) (*signed.Advice, error) {
+	a, err := s.read(k)
+	if err == nil && !a.Outcome.Saved() {
+		return nil, ErrNotKept
+	}
+	return a, err
+}
+
+// read may give a refusal.
+func (s *Shelf) read(k Key) (*signed.Advice, error) {
 	folder, err := s.load()
 	if err != nil {
 		return nil, err
@@ -202,12 +211,13 @@ func (s *Shelf) After(interval uint64) ([]*tables.Forecast, error) {
 
 // Coming has the newest advice for each interval after the committed one. While an outlook is being solved,
 // the one before it thus speaks for the rest of the hour, and no warning comes and goes.
+// An interval whose newest outlook has refused it has none: see Refused.
 func (s *Shelf) Coming(committed uint64) ([]*tables.Forecast, error) {
 	if _, err := s.load(); err != nil {
 		return nil, err
 	}
 	list := []*tables.Forecast{}
-	for _, k := range tables.Newest(s.keys(committed-min(committed, pool.MaxOutlook), committed), committed) {
+	for _, k := range s.newest(committed) {
 		if f := s.forecast(k); f != nil {
 			s.remember(f)
 			list = append(list, f)
@@ -216,11 +226,38 @@ func (s *Shelf) Coming(committed uint64) ([]*tables.Forecast, error) {
 	return list, nil
 }
 
-// forecast is nil if the file cannot be read.
-func (s *Shelf) forecast(k Key) *tables.Forecast {
+func (s *Shelf) newest(committed uint64) []Key {
+	return tables.Newest(s.keys(committed-min(committed, pool.MaxOutlook), committed), committed)
+}
+
+// A Refusal says that an outlook found no dispatch for an interval.
+type Refusal struct {
+	Key
+	Reason string `json:"reason"`
+}
+
+// Refused lists the intervals after the committed one whose newest outlook has refused them. Call Coming first, which spares it the other files.
+func (s *Shelf) Refused(committed uint64) (list []Refusal) {
+	for _, k := range s.newest(committed) {
+		if s.remembered(k) != nil {
+			continue
+		}
+		if a, err := s.read(k); err == nil && !a.Outcome.Saved() {
+			list = append(list, Refusal{k, a.Outcome.Refusal.Reason})
+		}
+	}
+	return list
+}
+
+func (s *Shelf) remembered(k Key) *tables.Forecast {
 	s.mu.Lock()
-	f := s.forecasts[k]
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	return s.forecasts[k]
+}
+
+// forecast is nil for a refusal, and if the file cannot be read.
+func (s *Shelf) forecast(k Key) *tables.Forecast {
+	f := s.remembered(k)
 	if f != nil {
 		return f
 	}
