@@ -108,7 +108,7 @@ func (r *Replica) rerun(s *recess, reruns *replica.Reruns, c *signed.Correction,
 		if err != nil {
 			return err
 		}
-		r.guardRerun(s, func() error { return r.summon(s, c.Digest(), first.Head, summonses) })
+		r.guardRerun(s, func() error { return r.summon(s, c, first.Head, summonses) })
 	}
 	var o *secondRun
 	second, abandon, err := reruns.Start(c, first, ledger, r.standIns.Find(first.Head, first.Parts), func(why error) { o.end(why) })
@@ -144,14 +144,14 @@ func checkDraft(p *pool.Pool, draft *signed.Rerun, first *signed.Outcome) error 
 }
 
 // summon calls each party that a rerun needs, until that is heard in it. Either copy of an agent may be the one that speaks.
-func (r *Replica) summon(s *recess, correction pool.Hash, first *dispatch.Head, summonses *history.Summonses) error {
-	roster := r.Pool().Current()
+func (r *Replica) summon(s *recess, c *signed.Correction, first *dispatch.Head, summonses *history.Summonses) error {
+	roster, leftOut := r.Pool().Current(), c.LeftOut(first.Absent)
 	then, err := r.Pool().Roster(first.Roster)
 	if err != nil {
 		return err
 	}
 	parties := slices.DeleteFunc(slices.Concat(roster.Members(), roster.Standbys), func(m *pool.Member) bool {
-		return m.Party == r.self || then.Member(m.Party.Member()) == nil || !m.Party.IsReplica() && !first.Covers(m.Party.ID)
+		return m.Party == r.self || then.Member(m.Party.Member()) == nil || !m.Party.IsReplica() && slices.Contains(leftOut, m.Party.ID)
 	})
 	sleep.For(s.ctx, limits.Retry) // the others would ignore a summons that overtook the dispatch
 	for pause := 2 * limits.Retry; len(parties) > 0 && s.ctx.Err() == nil; pause *= 2 {
@@ -161,7 +161,7 @@ func (r *Replica) summon(s *recess, correction pool.Hash, first *dispatch.Head, 
 			}
 		}
 		sleep.For(s.ctx, pause)
-		o := r.rerunOf(correction)
+		o := r.rerunOf(c.Digest())
 		parties = slices.DeleteFunc(parties, func(m *pool.Member) bool { return o != nil && o.hasHeard(m.Party.Member()) })
 	}
 	return nil
@@ -171,7 +171,7 @@ func (r *Replica) summon(s *recess, correction pool.Hash, first *dispatch.Head, 
 func (o *secondRun) unheard() (regions []int) {
 	roster := o.Pool.Current()
 	for _, m := range roster.Agents {
-		if !o.hasHeard(m.Party) && !slices.Contains(roster.AbsentAtFirst(), m.Party.ID) {
+		if !o.hasHeard(m.Party) && !slices.Contains(roster.LeftOut(), m.Party.ID) {
 			regions = append(regions, m.Party.ID)
 		}
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -29,7 +30,7 @@ func (a *Agent) Reruns() *Reruns {
 	return &Reruns{signers, a.self.ID, a.secondConfig(), a.dossier.proofs}
 }
 
-// called checks a summons, and returns the region's part of the dispatch that is to be corrected. That is nil if it did not bid.
+// called checks a summons, and returns the region's part of the dispatch that is to be corrected. That is nil if the region has no place in the rerun.
 func (g *Reruns) called(s *message.Summons) (*dispatch.Part, error) {
 	if err := s.Correction.Verify(g.Pool); err != nil {
 		return nil, err
@@ -56,14 +57,14 @@ func (g *Reruns) called(s *message.Summons) (*dispatch.Part, error) {
 	if !first.Follows(g.Pool, before) {
 		return nil, errors.New("the summons lacks the outcome that the corrected dispatch followed")
 	}
-	if !first.Head.Covers(g.region) {
+	if s.First.Part == nil || slices.Contains(s.Correction.LeftOut(first.Head.Absent), g.region) {
 		return nil, nil
 	}
 	return s.First.Part, nil
 }
 
 // Start makes the second agent for a summons. open returns the region's data in the bid that has a commitment.
-// The agent is nil if the region did not bid in that interval. What it asks to have stored is of no use afterwards.
+// The agent is nil if the region has no place in the rerun. What it asks to have stored is of no use afterwards.
 func (g *Reruns) Start(s *message.Summons, open func(first *dispatch.Part, commitment pool.Hash) (*grid.Region, error)) (*Agent, error) {
 	part, err := g.called(s)
 	if part == nil {

@@ -10,10 +10,10 @@ import (
 
 // RerunTerms say how a saved interval is solved again for a correction.
 type RerunTerms struct {
-	// Correction is its digest, which covers First, and so Absent too.
+	// Correction is its digest, which decides First and Absent.
 	Correction Hash
 	First      Base  // the dispatch that is corrected
-	Absent     []int // from that
+	Absent     []int // the regions that the rerun holds
 	// After is the binding dispatch in whose idle time the rerun is made. Each try has another.
 	After Base
 }
@@ -30,7 +30,7 @@ func (t *RerunTerms) Digest() Hash {
 // Its roster has the equipment and the settings of that interval, but the keys of After, since older ones may have been stolen.
 // No amendment, outlook or other try has its hash. The result must never be amended or stored.
 //
-// It leaves out exactly the regions that the first dispatch did. So nobody can move a figure by staying away.
+// It leaves out exactly the regions that the terms do. So no fault and no leader can move a figure.
 func (p *Pool) Rerun(t RerunTerms) (*Pool, error) {
 	then, err := p.Roster(t.First.Roster)
 	if err != nil {
@@ -58,19 +58,21 @@ func (p *Pool) Rerun(t RerunTerms) (*Pool, error) {
 	return second, nil
 }
 
-// CheckCorrectable says why a dispatch of one roster, which left some regions out, cannot be solved again under a later one.
+// CheckCorrectable says why a dispatch of one roster cannot be solved again under a later one, without some regions.
 func CheckCorrectable(then, now *Roster, absent []int) error {
 	switch {
 	case then.IsPast():
 		return fmt.Errorf("the interval is of format %d, whose rules no longer run", then.Format)
 	case then.IsSecondRun() || now.IsSecondRun() || now.Version < then.Version:
 		return fmt.Errorf("version %d of the pool cannot correct a dispatch of version %d", now.Version, then.Version)
+	case len(absent) > len(then.Agents)-then.Quorum():
+		return fmt.Errorf("without regions %v, no quorum is left to solve it", absent)
 	case now.Settings.OnDemand():
 		return errors.New("a correction is solved in the time before the next opening, so the pool needs a period")
 	}
 	for _, m := range then.Agents {
 		if now.Member(m.Party) == nil && !slices.Contains(absent, m.Party.ID) {
-			return fmt.Errorf("region %d bid in that interval, and has left the pool", m.Party.ID)
+			return fmt.Errorf("region %d bid in that interval, and has left the pool, so the correction must go without it", m.Party.ID)
 		}
 	}
 	return nil
@@ -100,5 +102,5 @@ func (r *Roster) IsSupersededIn(interval uint64) bool {
 // IsRerun reports whether the roster is that of a rerun.
 func (r *Roster) IsRerun() bool { return r.second.reruns }
 
-// AbsentAtFirst are the regions that a rerun must leave out.
-func (r *Roster) AbsentAtFirst() []int { return r.second.absent }
+// LeftOut are the regions that a rerun must leave out.
+func (r *Roster) LeftOut() []int { return r.second.absent }

@@ -83,9 +83,9 @@ func newSecond(s *signer.Replica, ledger history.Ledger, stuck func(error)) (*Re
 func (o *Outlook) Abandon() { o.solver.Abandon() }
 
 // keepOut begins an advisory interval without the regions that the dispatch before it went without. So one that stalls
-// costs an outlook the patience only once. A rerun begins without those that its first dispatch did.
+// costs an outlook the patience only once. A rerun begins without those that its terms name.
 func (r *Replica) keepOut() {
-	absent, why := r.it.roster.AbsentAtFirst(), "the dispatch that is corrected went without it"
+	absent, why := r.it.roster.LeftOut(), "the first dispatch or its correction goes without it"
 	if r.it.roster.IsAdvisory() && r.chain.Head() != nil {
 		absent, why = r.chain.Head().Absent, "the dispatch before this advisory one went without it"
 	}

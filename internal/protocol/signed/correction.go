@@ -24,6 +24,9 @@ type Correction struct {
 	Commitment pool.Hash `json:"inputs_commitment"` // to all that the region should have bid: see dispatch.Commit
 	Reason     string    `json:"reason"`
 	ProposedMs int64     `json:"proposed_ms"` // Unix time
+	// Without are regions that bid, and are to be held as if they had been absent, sorted. So a region that
+	// stays out of the rerun cannot prevent it, and yet no fault or leader decides who is left out.
+	Without []int `json:"without,omitempty"`
 	// Leaves are by the operators who let it be solved, sorted by region. The proposer's is its signature.
 	// A leave agrees to no figure, since nobody has seen any yet.
 	Leaves []pool.Consent `json:"leaves"`
@@ -89,10 +92,21 @@ func (c *Correction) Fits(p *pool.Pool, first *Outcome) error {
 	if err := errors.Join(thenErr, nowErr); err != nil {
 		return err
 	}
-	if then.Member(pool.Agent(c.Region)) == nil || !first.Head.Covers(c.Region) {
+	bid := func(region int) bool { return then.Member(pool.Agent(region)) != nil && first.Head.Covers(region) }
+	if !bid(c.Region) {
 		return fmt.Errorf("region %d took no part in interval %d, so it has no bid there to correct", c.Region, first.Last())
 	}
-	return pool.CheckCorrectable(then, now, first.Head.Absent)
+	for i, region := range c.Without {
+		if !bid(region) || region == c.Region || i > 0 && region <= c.Without[i-1] {
+			return fmt.Errorf("it cannot go without region %d, which is the proposer, did not bid, or is out of order", region)
+		}
+	}
+	return pool.CheckCorrectable(then, now, c.LeftOut(first.Head.Absent))
+}
+
+// LeftOut are the regions that its rerun holds, given those that were absent from the first dispatch.
+func (c *Correction) LeftOut(absent []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(absent, c.Without))))
 }
 
 // Base names a saved outcome's dispatch.
@@ -108,7 +122,7 @@ func (c *Correction) Terms(after pool.Base, absent []int) (pool.RerunTerms, erro
 	if after.Roster != c.Roster {
 		return pool.RerunTerms{}, ErrLapsed
 	}
-	return pool.RerunTerms{Correction: c.Digest(), First: c.First, Absent: absent, After: after}, nil
+	return pool.RerunTerms{Correction: c.Digest(), First: c.First, Absent: c.LeftOut(absent), After: after}, nil
 }
 
 // CommitmentOf is what a region must bid in the rerun, given what it committed to at first.
@@ -126,6 +140,7 @@ func (c *Correction) codeSigned(w *wire.Coder) {
 	c.Commitment.Code(w)
 	w.String(&c.Reason, MaxCorrectionReason)
 	wire.Uint(w, &c.ProposedMs)
+	wire.Each(w, &c.Without, pool.MaxAgents, wire.Uint[int])
 }
 
 func (c *Correction) Code(w *wire.Coder) {

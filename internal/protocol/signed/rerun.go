@@ -54,7 +54,8 @@ func (d *Rerun) Verify(p *pool.Pool) error {
 }
 
 // BoundTo checks a verified rerun against the verified first dispatch, with its parts. Both must ramp from one dispatch
-// and leave out the same regions. And each region must have signed for the inputs that it first committed to, but for the proposer.
+// and leave out the same regions, but for any that the correction names.
+// Each other region must have signed for the inputs that it first committed to, or the proposer for its true ones.
 func (d *Rerun) BoundTo(p *pool.Pool, first *Outcome) error {
 	if err := d.Correction.Fits(p, first); err != nil {
 		return err
@@ -63,12 +64,13 @@ func (d *Rerun) BoundTo(p *pool.Pool, first *Outcome) error {
 	if o.Head.Previous != first.Head.Previous {
 		return errors.New("the rerun does not start from the set points that the first dispatch did")
 	}
-	if !slices.Equal(o.Head.Absent, first.Head.Absent) || len(o.Parts) != len(first.Parts) {
-		return errors.New("the rerun does not cover the regions that the first dispatch did")
+	if !slices.Equal(o.Head.Absent, d.Correction.LeftOut(first.Head.Absent)) || len(o.Parts) != len(first.Parts) {
+		return errors.New("the rerun leaves out other regions than the first dispatch and the correction do")
 	}
 	for i := range first.Parts {
 		was := &first.Parts[i]
-		if o.Parts[i].Commitment != d.Correction.CommitmentOf(was.Region, was.Commitment) {
+		held := slices.Contains(d.Correction.Without, was.Region)
+		if !held && o.Parts[i].Commitment != d.Correction.CommitmentOf(was.Region, was.Commitment) {
 			return fmt.Errorf("region %d has bid other inputs in the rerun than it had committed to", was.Region)
 		}
 	}
