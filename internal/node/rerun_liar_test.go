@@ -177,18 +177,62 @@ func TestNothingInARerunChangesItsFiguresOrABindingOne(t *testing.T) {
 	}
 }
 
-func TestARegionThatDeclinesEveryRerunCannotKeepAWrongPrice(t *testing.T) {
-	if openbug.Expect(t, `the correction has no draft`) {
+func TestARegionThatDeclinesIsHeldIfAQuorumSaysSo(t *testing.T) {
+	longtest.Medium(t)
+	t.Parallel()
+	var due *signed.Outcome
+	fakeclock.Alone(t, func(t *testing.T) {
+		p := rerunPool(t, 0)
+		p.await(corrected - 1)
+		p.stop(pool.Agent(4))
+		due = p.await(corrected)
+	})
+	for name, since := range map[string]func(*testPool){
+		"it would take part after all": func(*testPool) {},
+		"it is away, and the replicas have restarted": func(p *testPool) {
+			for id := 1; id <= testReplicas; id++ {
+				p.stop(pool.Replica(id))
+				p.start(pool.Replica(id))
+				p.await(corrected + id)
+			}
+			p.stop(pool.Agent(4))
+		},
+	} {
+		fakeclock.Run(t, name, func(t *testing.T) {
+			p := rerunPool(t, corrected)
+			p.await(corrected)
+			since(p)
+			check(p.replicas[1].Correct(p.correctionWithout([]int{4}, corrected, 1, 2, 3)))
+			draft := p.draft(1)
+			p.expectFigures(draft, due)
+			if !slices.Equal(draft.Outcome.Head.Absent, []int{4}) {
+				t.Error("the draft goes without regions", draft.Outcome.Head.Absent)
+			}
+		})
+	}
+}
+
+func owedPerH(o *signed.Outcome, region int) (sum float64) {
+	for _, x := range o.Parts[region-1].Exchanges {
+		sum += x.PaymentPerH
+	}
+	return sum
+}
+
+func TestNoRegionGainsByBeingHeldInARerun(t *testing.T) {
+	if openbug.Expect(t, `region \d owes \$\d+/h less if it is held`) {
 		return
 	}
 	fakeclock.Test(t, func(t *testing.T) {
 		p, _ := submitted(t, 1)
-		for after := range uint64(3) {
-			p.tamper(4, corrected+1+after, declines)
-		}
-		time.Sleep(15 * time.Second)
-		if got := p.caseAt(1); got.Draft == nil {
-			t.Errorf("the correction has no draft, for want of regions %v", got.Awaited)
+		whole := p.draft(1)
+		for region := 2; region <= testRegions; region++ {
+			check(p.replicas[1].Correct(p.correctionWithout([]int{region}, corrected, 1, 2, 3, 4)))
+			p.until("a rerun gave a draft", func() bool { return p.replicas[1].Corrections()[region-1].Draft != nil })
+			held := p.replicas[1].Corrections()[region-1].Draft
+			if gain := owedPerH(&whole.Outcome, region) - owedPerH(&held.Outcome, region); gain > 0 {
+				t.Errorf("region %d owes $%.0f/h less if it is held", region, gain)
+			}
 		}
 	})
 }

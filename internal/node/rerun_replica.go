@@ -57,23 +57,19 @@ const standInsDir = "stand-ins"
 
 func (r *Replica) openStandIns(open opener) {
 	dir := filepath.Join(r.party.DataDir(), standInsDir)
-	r.standIns = corrections.NewStandIns(func() (disk.FS, error) { return open(r.group, dir) }, corrections.MaxStandIns)
+	r.standIns = corrections.NewStandIns(func() (disk.FS, error) { return open(r.group, dir) }, corrections.StandInsBytes)
 }
 
-// keepStandIns has those of a new dispatch's absent regions stored, beside the loop.
+// keepStandIns has those of a new dispatch stored, beside the loop.
 func (r *Replica) keepStandIns() {
-	interval := r.ledger.Last()
-	if interval == r.heldUpTo {
-		return
-	}
+	interval, entries := r.machine.StandIns(r.heldUpTo)
 	r.heldUpTo = interval
-	held := r.machine.Held()
-	if len(held) == 0 {
+	if len(entries) == 0 {
 		return
 	}
 	r.spawn(func() {
-		if err := r.standIns.Keep(interval, held); err != nil {
-			r.log.Warn("cannot keep the stand-ins that a correction of this interval would need", "interval", interval, "error", err.Error())
+		if err := r.standIns.Keep(interval, entries); err != nil {
+			r.log.Warn("cannot keep the stand-ins that a correction may need", "interval", interval, "error", err.Error())
 		}
 	})
 }
@@ -111,7 +107,7 @@ func (r *Replica) rerun(s *recess, reruns *replica.Reruns, c *signed.Correction,
 		r.guardRerun(s, func() error { return r.summon(s, c, first.Head, summonses) })
 	}
 	var o *secondRun
-	second, abandon, err := reruns.Start(c, first, ledger, r.standIns.Find(first.Head, first.Parts), func(why error) { o.end(why) })
+	second, abandon, err := reruns.Start(c, first, ledger, r.standIns.Find, func(why error) { o.end(why) })
 	if err != nil {
 		return err
 	}

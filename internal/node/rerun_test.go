@@ -63,10 +63,14 @@ func (p *testPool) trueExport(region, interval int, loads []grid.Load) *document
 
 // correction puts the proposer's true loads in its folder, and has the leave of these regions.
 func (p *testPool) correction(interval int, regions ...int) *signed.Correction {
+	return p.correctionWithout(nil, interval, regions...)
+}
+
+func (p *testPool) correctionWithout(held []int, interval int, regions ...int) *signed.Correction {
 	export, known := p.trueExport(proposer, interval, p.plans(proposer, interval).Loads), p.replicas[1].Pool()
 	c := &signed.Correction{
 		Roster: known.Current().Hash, First: p.read(1, interval).Base(), Region: proposer,
-		Commitment: must(corrections.Open(export)).Commitment, Reason: "bad telemetry", ProposedMs: time.Now().UnixMilli(),
+		Commitment: must(corrections.Open(export)).Commitment, Reason: "bad telemetry", ProposedMs: time.Now().UnixMilli(), Without: held,
 	}
 	file := corrections.InputsFile(folder.Dir(p.dir, pool.Agent(proposer)), c.Commitment)
 	check(os.MkdirAll(filepath.Dir(file), 0o700))

@@ -1,35 +1,38 @@
 package corrections
 
 import (
-	"math/rand/v2"
+	"fmt"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
-func TestStandInsOutlastARestartWithinTheirRoomAndAreCheckedWhenRead(t *testing.T) {
-	folder, head := disktest.New(), new(dispatch.Head)
-	start := func() *StandIns { return NewStandIns(func() (disk.FS, error) { return folder, nil }, 2) }
-	var parts []dispatch.Part
-	for region := 1; region <= 3; region++ {
-		part := dispatch.Undispatched(region)
-		parts, head.Absent = append(parts, part), append(head.Absent, region)
-		held := map[pool.Hash]*model.Frozen{part.StandIn: &model.EmptyStandIn(region).Frozen}
-		for interval := range uint64(2) { // an absence of two intervals takes one file
-			if err := start().Keep(10*uint64(region)+interval, held); err != nil {
-				t.Fatal(err)
-			}
+func TestStandInsShareTheirNetworksAndOutlastARestartWithinTheirRoom(t *testing.T) {
+	folder, networksWritten := disktest.New(), 0
+	network := pool.Fields(func(c *wire.Coder) { networksWritten++; new(pool.Hash).Code(c) })
+	start := func() *StandIns {
+		return NewStandIns(func() (disk.FS, error) { return folder, nil }, (seriesFiles+5)*leastBytes)
+	}
+	const restart, last = 10, 10 + 2*seriesFiles // so the series begin at 1, restart, restart + seriesFiles and last
+	s := start()
+	for n := uint64(1); n <= last; n++ {
+		if n == restart {
+			s = start()
+		}
+		if err := s.Keep(n, map[string]wire.Value{"network": network, fmt.Sprint(n): new(pool.Hash)}); err != nil {
+			t.Fatal(err)
 		}
 	}
-	if found := start().Find(head, parts); len(found) != 2 || found[parts[0].StandIn] != nil {
-		t.Errorf("it has %d, and should have the newest two", len(found))
+	if networksWritten != 4 {
+		t.Errorf("the network was written %d times in four series", networksWritten)
 	}
-	folder.FlipBit(rand.New(rand.NewPCG(1, 2)))
-	if found := start().Find(head, parts); len(found) != 1 {
-		t.Errorf("it has %d, one of two being damaged", len(found))
+	for n := uint64(1); n <= last; n++ {
+		found := start().Find(n)
+		if kept := n >= restart+seriesFiles; (found["network"] != nil) != kept || (found[fmt.Sprint(n)] != nil) != kept {
+			t.Errorf("of interval %d it has %d entries", n, len(found))
+		}
 	}
 }

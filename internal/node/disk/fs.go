@@ -73,3 +73,24 @@ func ReadUnchecked(folder FS, name string) []byte {
 	stored, _ := io.ReadAll(io.NewSectionReader(file, 0, size))
 	return stored
 }
+
+// WriteUnsynced makes a file that a power loss may spoil.
+func WriteUnsynced(folder FS, name string, b []byte) error {
+	file, err := folder.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(b, 0)
+	return cmp.Or(err, file.Close())
+}
+
+// SizeOf is 0 for a file that cannot be read.
+func SizeOf(folder FS, name string) int64 {
+	file, err := folder.Open(name)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	size, _ := file.Size()
+	return size
+}

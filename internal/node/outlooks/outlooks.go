@@ -89,21 +89,11 @@ func (s *Shelf) load() (disk.FS, error) {
 	for _, name := range names {
 		var k Key
 		if _, err := fmt.Sscanf(name, nameFormat, &k.After, &k.Interval); err == nil && name == nameOf(k) {
-			s.list(k, sizeOf(s.folder, name))
+			s.list(k, disk.SizeOf(s.folder, name))
 		}
 	}
 	s.listed = true
 	return s.folder, nil
-}
-
-func sizeOf(folder disk.FS, name string) int64 {
-	f, err := folder.Open(name)
-	if err != nil {
-		return 0
-	}
-	defer f.Close()
-	size, _ := f.Size()
-	return size
 }
 
 func (s *Shelf) list(k Key, size int64) {
@@ -120,11 +110,7 @@ func (s *Shelf) Add(a *signed.Advice) error {
 		return err
 	}
 	data := disk.AppendChecksum(wire.Encode(a))
-	f, err := folder.Create(nameOf(k))
-	if err == nil {
-		_, err = f.WriteAt(data, 0)
-		err = cmp.Or(err, f.Close())
-	}
+	err = disk.WriteUnsynced(folder, nameOf(k), data)
 	for _, old := range s.note(k, int64(len(data)), err) {
 		if gone := folder.Remove(nameOf(old)); !errors.Is(gone, fs.ErrNotExist) {
 			err = cmp.Or(err, gone)

@@ -3,13 +3,15 @@ package replica
 import (
 	"io"
 	"maps"
+	"slices"
 
-	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // Reruns starts the second replicas that solve saved intervals again, in the idle time after one dispatch.
@@ -30,9 +32,9 @@ func (r *Replica) Reruns(random io.Reader) *Reruns {
 }
 
 // Start makes the second replica for a correction, on a ledger that ends just before its first dispatch.
-// held are the stand-ins of the regions that were absent from that, as far as this replica has kept them: it asks its peers for the rest.
+// kept returns what StandIns gave after a dispatch, as far as the replica still has that: it asks its peers for the rest.
 // stuck is as for an outlook. Any goroutine may call abandon, which ends a solve that is under way.
-func (g *Reruns) Start(c *signed.Correction, first *signed.Outcome, ledger history.Ledger, held map[pool.Hash]*model.Frozen,
+func (g *Reruns) Start(c *signed.Correction, first *signed.Outcome, ledger history.Ledger, kept func(interval uint64) map[string][]byte,
 	stuck func(error)) (second *Replica, abandon func(), err error) {
 	s, err := g.Replica(c, first)
 	if err != nil {
@@ -44,25 +46,19 @@ func (g *Reruns) Start(c *signed.Correction, first *signed.Outcome, ledger histo
 	}
 	*r.evidenceStore, r.self.standInKeys = *g.evidenceStore.Copy(r.it.roster), maps.Clone(g.standInKeys)
 	r.worker.solver = r.worker.solver.Offshoot(r.it.roster.Settings.Market)
-	for digest, standIn := range held {
-		if err := r.dispatchStore.PutStandIn(digest, standIn); err != nil {
-			return nil, nil, err
-		}
+	if inForce := r.chain.InForce(); inForce != nil && len(r.it.roster.LeftOut()) > 0 {
+		held := slices.DeleteFunc(slices.Clone(inForce.Parts), func(p dispatch.Part) bool { return !slices.Contains(r.it.roster.LeftOut(), p.Region) })
+		r.dispatchStore.Recall(held, kept(inForce.Last()))
 	}
 	return r, r.worker.solver.Abandon, nil
 }
 
-// Held returns the stand-ins of the regions that the dispatch in force went without, by digest. Nobody modifies them.
-func (r *Replica) Held() map[pool.Hash]*model.Frozen {
-	held, head := map[pool.Hash]*model.Frozen{}, r.chain.Head()
-	if head == nil {
-		return held
+// StandIns returns those that the dispatch in force has left, for a later rerun, and its interval. It returns none
+// if that is no later than after, or the pool has no period. Nobody modifies them.
+func (r *Replica) StandIns(after uint64) (interval uint64, entries map[string]wire.Value) {
+	inForce := r.chain.InForce()
+	if inForce.Last() <= after || r.it.roster.Settings.OnDemand() {
+		return after, nil
 	}
-	for _, region := range head.Absent {
-		digest := r.chain.Part(region).StandIn
-		if standIn := r.dispatchStore.StandIn(digest); standIn != nil {
-			held[digest] = &standIn.Frozen
-		}
-	}
-	return held
+	return inForce.Last(), r.dispatchStore.Entries(inForce.Parts)
 }

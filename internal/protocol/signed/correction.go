@@ -3,6 +3,7 @@ package signed
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"tieline.dev/tieline/internal/protocol/bounds"

@@ -77,9 +77,12 @@ func TestACorrectionFitsOnlyItsOwnDispatchAndARegionThatBidThere(t *testing.T) {
 		t.Error("it fits another outcome")
 	}
 	for name, change := range map[string]func(*signed.Correction){
-		"an absent region's": func(c *signed.Correction) { c.Region = 4 },
-		"a stranger's":       func(c *signed.Correction) { c.Region = 9 },
-		"another pool's":     func(c *signed.Correction) { c.Roster[0]++ },
+		"an absent region's":           func(c *signed.Correction) { c.Region = 4 },
+		"a stranger's":                 func(c *signed.Correction) { c.Region = 9 },
+		"without the proposer":         func(c *signed.Correction) { c.Without = []int{1} },
+		"without a quorum":             func(c *signed.Correction) { c.Without = []int{2} },
+		"without one that did not bid": func(c *signed.Correction) { c.Without = []int{4} },
+		"another pool's":               func(c *signed.Correction) { c.Roster[0]++ },
 	} {
 		if withLeaves(p, good, change).Fits(p.Pool, first) == nil {
 			t.Error("it fits, though it is", name)
@@ -183,5 +186,23 @@ func TestARerunTakesOnlyTheKeysThatAreInForce(t *testing.T) {
 		if h.Sign(secret); (h.Verify(second.Current()) == nil) != counts {
 			t.Errorf("a key that is in force (%t): %v", counts, h.Verify(second.Current()))
 		}
+	}
+}
+
+func TestARerunHoldsJustTheRegionsThatItsLeavesName(t *testing.T) {
+	p := pooltest.New(7, 2)
+	p.Save()
+	first := p.Save()
+	d := p.DraftOf(2).Rerun
+	asked := d.Correction.Digest()
+	if d.Correction.Without = []int{3, 2}; d.Correction.Fits(p.Pool, first) == nil || d.Correction.Digest() == asked {
+		t.Error("its regions may be in any order, or its leaves do not cover them")
+	}
+	if d.Correction.Without = []int{2}; d.BoundTo(p.Pool, first) == nil {
+		t.Error("it covers a region that was to be held")
+	}
+	d.Outcome.Head.Absent, d.Outcome.Parts[1].Commitment = []int{2}, p.Record(1).Outcome.Parts[1].Commitment
+	if d.Outcome.Parts[1].Commitment[0]++; d.BoundTo(p.Pool, first) != nil {
+		t.Error("a held region must repeat the commitment of a bid that was not used")
 	}
 }
