@@ -1487,6 +1487,7 @@ components:
         inputs_commitment: {$ref: "#/components/schemas/Hash"}
         reason: {type: string}
         proposed_ms: {type: integer}
+        without: {type: array, items: {type: integer}, description: "Regions that bid, and that the rerun holds as if they had been absent; rising."}
         leaves: {$ref: "#/components/schemas/OperatorSignatures"}
 
     RevisionKey:

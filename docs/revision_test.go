@@ -19,19 +19,19 @@ func TestThePythonVerifierTakesARevisionOnlyWithItsConsents(t *testing.T) {
 	readsPython(t)
 	p := pooltest.New(4, 2, pooltest.WithStandby)
 	p.Save()
-	first := p.Save(4)
+	first := p.Save()
 	p.Rotate(pool.Agent(2))
 	for region := 5; region <= 7; region++ {
 		p.Join(region)
 	}
 	p.Refuse(1, "the pool was down")
-	draft := p.DraftOf(2)
+	draft := p.DraftWithout(2, []int{4})
 	agreed := func(v *signed.Revision, regions ...int) []byte {
 		return must(document.WriteRevision(p.Pool, p.Agree(v, regions...)))
 	}
 	genuine, unallowed := agreed(draft, 1, 2, 3, 5, 6), *draft
 	unallowed.Correction.Leaves = draft.Correction.Leaves[:4]
-	rebid := p.DraftOf(2, func(_ *dispatch.Head, parts []dispatch.Part) { parts[2].Commitment[0]++ })
+	rebid := p.DraftWithout(2, nil, func(_ *dispatch.Head, parts []dispatch.Part) { parts[2].Commitment[0]++ })
 	with := func(old, new string) []byte { return bytes.Replace(genuine, []byte(old), []byte(new), 1) }
 
 	dir := t.TempDir()
@@ -47,6 +47,8 @@ func TestThePythonVerifierTakesARevisionOnlyWithItsConsents(t *testing.T) {
 		"the consents of over two thirds":        agreed(draft, 1, 2, 5, 6, 7),
 		"lacks a quorum's leave":                 agreed(&unallowed, 1, 2, 3, 5, 6),
 		"has bid other inputs":                   agreed(rebid, 1, 2, 3, 5, 6),
+		"cannot go without":                      with(`"without":[4]`, `"without":[1,4]`),
+		"starts and regions":                     with(`"without":[4],`, ""),
 		"of another dispatch":                    agreed(p.DraftOf(1), 1, 2, 3, 5, 6),
 		"region 1 is not genuine":                with("bad telemetry", "good telemetry"),
 		"does not give the revision's digest":    with(draft.Digest().String(), first.Digest().String()),

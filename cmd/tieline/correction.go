@@ -39,7 +39,7 @@ func correctionProposeCommand() *cobra.Command {
 	var flags readingFlags
 	var own agentFlags
 	var out outFile
-	var reason string
+	var asked correcting.Proposal
 	cmd := &cobra.Command{
 		Use:   "propose DIR INTERVAL CHANGES.json --reason TEXT --out FILE",
 		Short: "Propose your region's true inputs for a saved interval",
@@ -54,7 +54,6 @@ DIR/corrections. FILE has only a commitment to it, with your reason and your sig
 			if err := cmp.Or(err, needFlags(cmd, "reason", "out"), out.check()); err != nil {
 				return err
 			}
-			asked := correcting.Proposal{Reason: reason}
 			asked.Changes, err = plaintext.ReadFile(args[2])
 			if err != nil {
 				return err
@@ -88,7 +87,8 @@ DIR/corrections. FILE has only a commitment to it, with your reason and your sig
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&reason, "reason", "", "why the inputs were wrong, as `text` that everyone will see")
+	f.StringVar(&asked.Reason, "reason", "", "why the inputs were wrong, as `text` that everyone will see")
+	f.IntSliceVar(&asked.Without, "without", nil, "hold these `regions` as if they had been absent, because they will not or cannot be solved again")
 	own.addURL(f)
 	out.addFlags(f)
 	flags.addRemote(f)
@@ -136,8 +136,8 @@ func correctionSolveCommand() *cobra.Command {
 		Use:   "solve LEAVE... --out DRAFT",
 		Short: "Have the pool solve the interval again, and fetch the draft",
 		Long: `Put the leaves together, submit the correction, and wait for its draft. The pool solves it
-after its next dispatch. Every region that bid in the interval must be up. It is safe to
-repeat, and one replica (--url) is enough.`,
+after its next dispatch. Every region that bid in the interval must be up, unless the
+correction was proposed --without it. It is safe to repeat, and one replica (--url) is enough.`,
 		Example: `  tieline correction solve --pool pool.json *.leave --out spike.draft`,
 		Args:    atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -188,7 +188,7 @@ func fetchDraft(cmd *cobra.Command, replicas *client.Client, c *signed.Correctio
 		}
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("%w\nIf a region stays out of every try, propose the correction again with --without", err)
 	}
 	data, err := draft.Document()
 	if err != nil {
@@ -209,6 +209,9 @@ func printCorrection(w io.Writer, p *pool.Pool, c *signed.Correction) {
 
 func printProposal(w io.Writer, c *signed.Correction) {
 	fmt.Fprintf(w, "  corrects  region %d's inputs of interval %d, whose dispatch is %s\n", c.Region, c.First.Interval, c.First.Dispatch.Short())
+	if len(c.Without) > 0 {
+		fmt.Fprintf(w, "  WITHOUT   regions %v, held as in the dispatch before; the agents that audit one see its load at each bus\n", c.Without)
+	}
 	fmt.Fprintf(w, "  reason    %q\n", c.Reason)
 	fmt.Fprintf(w, "  proposed  %s\n", time.UnixMilli(c.ProposedMs).UTC().Format(time.RFC3339))
 }

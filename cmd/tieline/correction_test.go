@@ -163,6 +163,7 @@ func TestRevisionScripts(t *testing.T) {
 	p.Save()
 	late := p.DraftOf(1) // in which region 2 has signed for another load than that of its bid
 	keep("early.draft", early)
+	keep("held.draft", p.DraftWithout(1, []int{2}))
 	keep("late.draft", late)
 	keep("saved.json", saved)
 	keep("late.json", p.Agree(late, 1, 2, 3))

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tieline.dev/tieline/internal/node/correcting"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -96,9 +97,11 @@ func (v *verdict) checkBid(p *pool.Pool, verdicts []*verdict) error {
 		if other.revision == nil || other.Interval != b.Interval {
 			continue
 		}
-		if c := &other.revision.Correction; c.Region != b.Region {
+		switch c := &other.revision.Correction; {
+		case slices.Contains(c.Without, b.Region): // it is held on an earlier bid
+		case c.Region != b.Region:
 			resting = append(resting, other)
-		} else if c.Commitment == b.Commitment {
+		case c.Commitment == b.Commitment:
 			proposing = append(proposing, other)
 		}
 	}

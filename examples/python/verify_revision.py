@@ -16,6 +16,7 @@ from verify import (
     check_form,
     check_order,
     digest,
+    each,
     fields,
     hashed,
     load,
@@ -34,7 +35,7 @@ from verify import (
 BASE = fields(whole="interval", hex="roster dispatch")
 SIGNATURES = [fields(whole="region", hex="signature")]
 CORRECTION = {**fields(whole="region proposed_ms", hex="roster inputs_commitment", text="reason"),
-              "first": BASE, "leaves": SIGNATURES}
+              "first": BASE, "without?": ["whole"], "leaves": SIGNATURES}
 REVISION = {**fields(text="kind", hex="digest"),
             "correction": CORRECTION, "after": BASE, "consents": SIGNATURES, "figures": DISPATCH}
 
@@ -56,7 +57,8 @@ def signers(roster: Json, message: bytes, signatures: list[Json]) -> set[int]:
 def check_correction(now: Json, c: Json) -> bytes:
     """Returns its digest."""
     name: bytes = digest("correction", hashed(c["roster"]) + base(c["first"]) + uint(c["region"])
-                         + hashed(c["inputs_commitment"]) + text(c["reason"]) + uint(c["proposed_ms"]))
+                         + hashed(c["inputs_commitment"]) + text(c["reason"]) + uint(c["proposed_ms"])
+                         + each(uint, c.get("without")))
     need(0 < len(c["reason"].encode()) <= 1024 and c["proposed_ms"] and any(raw(c["inputs_commitment"])),
          "the correction is incomplete")
     leaves = signers(now, name, c["leaves"])
@@ -81,12 +83,14 @@ def rerun_roster(then: Json, now: Json, absent: list[int]) -> Json:
 def check_bound(first: Json, c: Json, d: Json) -> None:
     named = {"roster": first["certificate"]["roster"], "interval": first["interval"], "dispatch": first["digest"]}
     need(c["first"] == named, "it is the revision of another dispatch")
-    need(all(d[k] == first[k] for k in ("interval", "previous", "absent")),
+    held, covered = c.get("without", []), {r["region"] for r in first["regions"]} - set(first["absent"])
+    need(c["region"] in covered, "the proposer took no part in that interval")
+    need(held == sorted(set(held) & covered - {c["region"]}), "it cannot go without those regions")
+    need(all(d[k] == first[k] for k in ("interval", "previous")) and d["absent"] == sorted(first["absent"] + held),
          "the rerun is not of that dispatch's interval, starts and regions")
-    committed = {r["region"]: r.get("inputs_commitment") for r in first["regions"]}
-    need(c["region"] in committed and c["region"] not in first["absent"], "the proposer took no part in that interval")
+    committed = {r["region"]: r.get("inputs_commitment") for r in first["regions"] if r["region"] not in held}
     committed[c["region"]] = c["inputs_commitment"]
-    need(committed == {r["region"]: r.get("inputs_commitment") for r in d["regions"]},
+    need(committed == {r["region"]: r.get("inputs_commitment") for r in d["regions"] if r["region"] not in held},
          "a region has bid other inputs than it had committed to")
 
 
@@ -103,7 +107,7 @@ def verify_revision(known: dict[str, Json], first: Json, v: Json) -> None:
     name = digest("rerun", check_correction(now, c) + base(after)).hex()
     need(d["certificate"]["roster"] == name == d["certificate"]["voters"],
          "it is no dispatch of the rerun that it names")
-    check_content({**known, name: rerun_roster(then, now, first["absent"])}, d)
+    check_content({**known, name: rerun_roster(then, now, d["absent"])}, d)
     check_order(d)
 
     signed_digest = digest("revision", base(c["first"]) + raw(d["digest"]))

@@ -11,10 +11,15 @@ import (
 // DraftOf is region 1's correction of a saved interval, with every leave, solved after the newest dispatch.
 // The covered regions' figures are made up afresh, and then given to each of alter.
 func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch.Part)) *signed.Revision {
+	return p.DraftWithout(interval, nil, alter...)
+}
+
+// DraftWithout is DraftOf, for a correction that has some regions held.
+func (p *Pool) DraftWithout(interval uint64, held []int, alter ...func(*dispatch.Head, []dispatch.Part)) *signed.Revision {
 	first, now := &p.Record(interval).Outcome, p.Pool.Current()
 	c := signed.Correction{
 		Roster: now.Hash, First: first.Base(), Region: 1, Commitment: pool.RandomHash(p.random),
-		Reason: "bad telemetry", ProposedMs: now.Settings.Opening(p.Latest().Last()).UnixMilli(),
+		Without: held, Reason: "bad telemetry", ProposedMs: now.Settings.Opening(p.Latest().Last()).UnixMilli(),
 	}
 	for _, m := range now.Agents {
 		c.AddLeave(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(c.Digest())})
@@ -24,10 +29,12 @@ func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch
 	after.Roster = now.Hash // as if that dispatch had come after any amendment
 	fork.Pool = must(p.Pool.Rerun(must(c.Terms(after, first.Head.Absent))))
 	fork.Records = p.Records[:slices.Index(p.Records, p.Record(interval))]
-	head, parts := fork.draft(first.Head.Absent)
+	head, parts := fork.draft(c.LeftOut(first.Head.Absent))
 	head.OpenedMs = c.ProposedMs
 	for i := range parts {
-		parts[i].Commitment = c.CommitmentOf(parts[i].Region, first.Parts[i].Commitment)
+		if head.Covers(parts[i].Region) {
+			parts[i].Commitment = c.CommitmentOf(parts[i].Region, first.Parts[i].Commitment)
+		}
 	}
 	for _, change := range alter {
 		change(head, parts)

@@ -57,13 +57,15 @@ var samples = map[string]func() *pooltest.Pool{
 		p.SaveSecure(3)
 		return p
 	},
-	// Two revisions of one interval, on either side of a change of keys, and one of an interval with a region absent.
+	// Two revisions of one interval, on either side of a change of keys, one of an interval with a region absent, and one that holds a region.
 	"revisions": func() *pooltest.Pool {
 		p := pooltest.NewSaved()
 		p.Revisions = append(p.Revisions, p.Revise(1))
 		p.Rotate(pool.Agent(2))
 		p.Save(3)
 		p.Revisions = append(p.Revisions, p.Revise(1), p.Revise(2))
+		p.Save()
+		p.Revisions = append(p.Revisions, p.Agree(p.DraftWithout(3, []int{4}), 1, 2, 3))
 		return p
 	},
 	// Dispatches that the optimiser has made secure, and proofs against a leader that ignored or misstated a pair.

@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/node/audit"
@@ -33,6 +34,7 @@ type Proposal struct {
 	Export  *document.Inputs // of the bid that was wrong
 	Changes []byte           // a body for the agent's API
 	Reason  string
+	Without []int // regions to hold, in any order
 }
 
 // Propose signs a correction for a region, and leaves its true inputs where the region's agent will look for them.
@@ -48,6 +50,7 @@ func Propose(ctx context.Context, party *folder.Party, ledger *audit.Source, ask
 	}
 	p := ledger.Pool()
 	c := &signed.Correction{Roster: p.Current().Hash, Region: bid.Region, Reason: asked.Reason, ProposedMs: now.UnixMilli()}
+	c.Without = slices.Compact(slices.Sorted(slices.Values(asked.Without)))
 	if first.Saved() {
 		c.First = first.Base()
 	} else {
