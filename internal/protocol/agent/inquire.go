@@ -23,6 +23,7 @@ type request struct {
 	// replica's first batch, which may also have waited for the dispatch. queued is how much later the last of them came.
 	dueAt, queued time.Duration
 	replied       bool
+	backwards     bool // it is asked from the end of the run
 }
 
 // strike takes a region off the request.
@@ -79,8 +80,32 @@ func (l *line) due(au *audit, to pool.Party) []*subject {
 	due := slices.DeleteFunc(slices.Clone(au.open), func(s *subject) bool {
 		return s.reply != nil || s.next != 0 && now < max(s.next, s.askedAt+queue)
 	})
-	slices.SortStableFunc(due, func(x, y *subject) int { return cmp.Compare(x.next, y.next) })
+	if au.turnsTo(to.ID) {
+		slices.Reverse(due)
+	}
+	// The large ones come first, so that none is left to travel alone. The small ones stay in the order of the run.
+	weight := func(s *subject) time.Duration {
+		return max(s.transfer, limits.TransferTime(limits.LargeAuditReplyBytes))
+	}
+	slices.SortStableFunc(due, func(x, y *subject) int { return cmp.Or(cmp.Compare(x.next, y.next), cmp.Compare(weight(y), weight(x))) })
 	return due
+}
+
+// turnsTo reports whether a replica is next asked from the end of the run. Neighbours in the run need much the same inclusions and
+// outages, and two replicas that were sending neighbours at once would both send those. So it takes the end at which fewer are at work.
+func (au *audit) turnsTo(replica int) (backwards bool) {
+	own, ahead := &au.asked[replica], 0
+	for id, other := range au.asked {
+		switch {
+		case id == replica || len(other.regions) == 0 || own.replied && !other.replied:
+		case other.backwards:
+			ahead--
+		default:
+			ahead++
+		}
+	}
+	own.backwards = ahead > 0 || ahead == 0 && own.backwards
+	return own.backwards
 }
 
 // ask gives a replica the first of the regions that are due, which it shares with so many replicas.
@@ -92,7 +117,7 @@ func (l *line) ask(to pool.Party, mbitS float64, au *audit, due []*subject, shar
 	if due[0].Saved { // little is then on its way when the next interval opens
 		most = 1
 	}
-	batch, transfer := firstBatch(due, most)
+	batch, transfer := firstBatch(due, most, au.stock != nil)
 	now, timing, asked := l.clock.Running, limits.TimingOf(au.roster), &au.asked[to.ID]
 	wait := min(limits.AuditReplyWait(len(au.roster.Agents))+transfer, timing.AllowedDelay)
 	// While the first copy may still be on the line, a second would only halve its speed.
@@ -183,13 +208,17 @@ func (it *interval) hastenReminders(replica int) {
 }
 
 // firstBatch takes one subject, and more while they are small, up to some count. It also
-// returns how long their audit replies take on a thin link.
-func firstBatch(due []*subject, most int) (batch []*subject, transfer time.Duration) {
+// returns how long their audit replies take on a thin link. The briefs of one batch repeat each other's outages.
+func firstBatch(due []*subject, most int, briefed bool) (batch []*subject, transfer time.Duration) {
+	standIns := time.Duration(1) // that a reply is as large as
+	if briefed {
+		standIns = 4
+	}
 	count, transfer := 1, due[0].transfer
-	for ; count < most && transfer+due[count].transfer <= limits.LongGrace; count++ {
+	for ; count < most && standIns*(transfer+due[count].transfer) <= limits.LongGrace; count++ {
 		transfer += due[count].transfer
 	}
-	return due[:count], transfer
+	return due[:count], max(transfer, min(standIns*transfer, limits.LongGrace))
 }
 
 // lineMbitS is the rate of the agent's line, or else the slowest that a pool allows for.
