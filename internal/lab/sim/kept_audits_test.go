@@ -24,7 +24,7 @@ func TestNoAuditIsSentAStandInWhileASiteStaysAway(t *testing.T) {
 				return []packet{p}
 			}
 			e := clone(genuine)
-			e.LeftOut[0]++
+			e.LeftOut[0].Entries++
 			return carrying(p, e)
 		}
 	})

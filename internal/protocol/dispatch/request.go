@@ -62,10 +62,10 @@ type AuditReply struct {
 	Saved      bool   // as in the request
 	Held       *Held  // its stand-in is empty if the agent has kept that
 	Inclusions []Inclusion
-	Partners   []Inclusion        // as in a Final
-	Sharings   []Sharing          // likewise
-	Brief      *contingency.Brief // likewise
-	LeftOut    []int              // of that brief's excerpts: see contingency.Brief.Beyond
+	Partners   []Inclusion            // as in a Final
+	Sharings   []Sharing              // likewise
+	Brief      *contingency.Brief     // likewise
+	LeftOut    []contingency.Omission // of that brief's lists: see contingency.Brief.Beyond
 }
 
 // Answer is the audit reply that an audit request asks for, but for its brief.
@@ -118,7 +118,7 @@ func (q *AuditRequest) Code(c *wire.Coder) {
 	wire.Each(c, &q.Show, pool.MaxAgents, wire.Uint[int])
 	q.Kept.Code(c)
 	wire.List(c, &q.Known, contingency.MaxKnownRegions)
-	wire.List(c, &q.Stocked, pool.MaxAgents)
+	wire.List(c, &q.Stocked, contingency.MaxLists)
 	wire.Uint(c, &q.Awaits)
 	c.Bool(&q.Withdrawn)
 }
@@ -136,5 +136,5 @@ func (e *AuditReply) Code(c *wire.Coder) {
 	CodeInclusions(c, &e.Partners)
 	wire.List(c, &e.Sharings, pool.MaxAgents)
 	wire.Optional(c, &e.Brief)
-	wire.Each(c, &e.LeftOut, pool.MaxAgents, wire.Uint[int])
+	wire.List(c, &e.LeftOut, contingency.MaxLists)
 }
