@@ -1,10 +1,14 @@
 package contingency
 
+import "weak"
+
 // A Shelved patch is an absent region's, as its auditors keep it from one dispatch to the next. It has the survey of the region's
 // own outages, which takes seconds for 15,000 buses. It lacks the skeleton's columns, which are most of a patch and little of the work.
 type Shelved struct {
 	patch    *Patch
 	surveyed int // groups of outages
+	// The audit for which a patch was measured mostly follows at once, and then finds the columns still in memory.
+	columns weak.Pointer[columns]
 }
 
 // Shelve takes over an auditor's patch.
@@ -12,9 +16,9 @@ func (p *Patch) Shelve() *Shelved {
 	if p.held != nil {
 		p.survey = p.surveyOf(span{})
 	}
-	p.skeleton.columns.Put(p.x)
+	s := &Shelved{patch: p, columns: weak.Make(p.x)}
 	p.x = nil
-	return &Shelved{patch: p}
+	return s
 }
 
 // Survey measures as many more of the region's own outages as a budget pays for, and reports whether none is left.
@@ -44,6 +48,8 @@ func (s *Shelved) Survey(budget *Budget) (over bool) {
 // Patch returns a copy for one audit. Several may be in use at once.
 func (s *Shelved) Patch() *Patch {
 	p := *s.patch
-	p.x = p.skeleton.ownColumns(p.regionIndex)
+	if p.x = s.columns.Value(); p.x == nil {
+		p.x = p.skeleton.ownColumns(p.regionIndex)
+	}
 	return &p
 }
