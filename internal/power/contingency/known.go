@@ -23,7 +23,7 @@ const (
 	// MaxKnownBytes bounds what other regions can add to a reader's result with one brief. A line takes one or two.
 	MaxKnownBytes   = 4 << 10
 	MaxKnownRegions = MaxKnownBytes / sha256.Size
-	// leastKnownTerms is how many of one region's are worth a hash.
+	// leastKnownTerms is how many of one region's are worth a hash in a result.
 	leastKnownTerms = 64
 )
 
@@ -53,23 +53,27 @@ type Memory struct {
 	parts  map[[2]int]*Part   // likewise, by Part.Known
 }
 
+func newMemory(r *Reader) *Memory {
+	return &Memory{reader: r, lines: map[[2]int]*Outage{}, parts: map[[2]int]*Part{}}
+}
+
 // Recall returns what the reader holds now.
 func (r *Reader) Recall() *Memory {
-	m := &Memory{reader: r, lines: map[[2]int]*Outage{}, parts: map[[2]int]*Part{}}
+	m := newMemory(r)
 	if last := cmp.Or(r.last, r.first); last != nil {
-		m.add(last)
+		m.add(last, leastKnownTerms)
 	}
 	if r.inForce != nil && r.inForce != r.last {
-		m.add(r.inForce)
+		m.add(r.inForce, leastKnownTerms)
 	}
 	return m
 }
 
-// add takes as many of a brief's lines and parts as a result has room to name.
-func (m *Memory) add(b *Brief) {
+// add takes as many of a brief's lines and parts as a result has room to name. It passes over an excerpt with fewer than some terms.
+func (m *Memory) add(b *Brief, leastTerms int) {
 	room := MaxKnownBytes
 	for _, e := range b.Excerpts {
-		lines := linesWorthKeeping(e)
+		lines := linesWorthKeeping(e, leastTerms)
 		if len(lines) == 0 || room < 2*sha256.Size || len(m.Known) == MaxKnownRegions {
 			continue
 		}
@@ -108,14 +112,14 @@ func nameLines(index int, lines map[int]*Outage, room int) (known Known, held []
 }
 
 // linesWorthKeeping returns those of an excerpt that have terms, by number, unless all those are few.
-func linesWorthKeeping(e Excerpt) map[int]*Outage {
+func linesWorthKeeping(e Excerpt, leastTerms int) map[int]*Outage {
 	lines, terms := map[int]*Outage{}, 0
 	for i := range e.Outages {
 		if o := &e.Outages[i]; len(o.Terms) > 0 {
 			lines[o.Branch], terms = o, terms+len(o.Terms)
 		}
 	}
-	if terms < leastKnownTerms {
+	if terms < leastTerms {
 		return nil
 	}
 	return lines

@@ -20,7 +20,7 @@ type Outline struct{ lines, parts map[int][]int }
 func (b *Brief) Outline() Outline {
 	o := Outline{map[int][]int{}, map[int][]int{}}
 	for _, e := range b.Excerpts {
-		for id := range linesWorthKeeping(e) {
+		for id := range linesWorthKeeping(e, leastKnownTerms) {
 			o.lines[e.Index] = append(o.lines[e.Index], id)
 		}
 		slices.Sort(o.lines[e.Index])

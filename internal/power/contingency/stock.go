@@ -270,9 +270,10 @@ func (s *Stock) wholePath(index int, start []merkle.Hash) []merkle.Hash {
 }
 
 // Remember returns as much of an opened brief as its reader can name, for the same region's brief in a later dispatch.
+// It names even a single line, since requests travel on lines that are idle, and replies on those that are full.
 func Remember(b *Brief) *Memory {
-	m := (&Reader{last: b}).Recall()
-	m.reader = nil // which would keep the whole
+	m := newMemory(nil)
+	m.add(b, 1)
 	return m
 }
 

@@ -155,3 +155,10 @@ func TestAStockTakesNoNamedContingencyThatItsDispatchDoesNotCommitTo(t *testing.
 		}
 	}
 }
+
+func TestAnAuditorRemembersLinesThatAreTooFewForAResult(t *testing.T) {
+	b := &Brief{Excerpts: []Excerpt{{Outages: []Outage{{Line: Line{Branch: 1, Terms: []Term{{MWPerRad: 1}}}}}}}}
+	if len((&Reader{last: b}).Recall().Known) != 0 || len(Remember(b).Known) != 1 {
+		t.Errorf("it names %v", Remember(b).Known)
+	}
+}
