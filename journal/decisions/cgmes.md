@@ -72,3 +72,17 @@ FullGrid has steps that its ratio tables lack, so those now fall back on `stepVo
 
 `encoding/xml` is two fifths of the processor time. One file holds most of a model, so files are cut at the starts of objects, and the pieces parsed side by side.
 A cut in the wrong place leaves a piece unbalanced, so it can give an error but never another model. Only the properties that count are kept.
+
+These are whole runs of `pool cut` on models of `cgmestest.Large`, on a quiet AMD EPYC: the range of six runs, at 8f32febe and 076a23c2.
+
+| model | buses | XML | cores | seconds | most memory |
+| --- | --- | --- | --- | --- | --- |
+| bus-branch | 3,750 | 26 MB | 4 | 0.6 to 0.7 | 105 MB |
+| | 15,000 | 101 MB | 4 | 2.4 to 2.8 | 287 MB |
+| | 60,000 | 403 MB | 4 | 10.5 to 12.8 | 1,063 MB |
+| node-breaker, with eight switches to a bus | 3,750 | 77 MB | 4 | 1.4 to 1.9 | 212 MB |
+| | 15,000 | 309 MB | 4 | 6.4 to 8.4 | 706 MB |
+| | 15,000 | 309 MB | 2 | 9.4 to 12.4 | 751 MB |
+
+The aim was 10 s and 1 GB for 15,000 buses. In node-breaker detail that takes four cores, and on a busy machine it took 12 s even so.
+A model as wordy as ReliCapGrid's Espheim would have twice that XML, and miss it. What stands in the way is `encoding/xml`, and building the case on one core, which took about 4 s of those 12.
