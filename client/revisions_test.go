@@ -68,10 +68,10 @@ func TestNoReplicaCanHideForgeOrBringBackARevision(t *testing.T) {
 			"honest":           nil,
 			"silent":           silent,
 			"nothing":          claiming(final),
-			"the one before":   claiming(replaced, replaced.Key()),
-			"too few consents": claiming(forged, forged.Key()),
-			"a false rank":     claiming(replaced, forged.Key()),
-			"out of order":     claiming(replaced, forged.Key(), replaced.Key()),
+			"the one before":   claiming(replaced, replaced.Key(p.Pool)),
+			"too few consents": claiming(forged, forged.Key(p.Pool)),
+			"a false rank":     claiming(replaced, forged.Key(p.Pool)),
+			"out of order":     claiming(replaced, forged.Key(p.Pool), replaced.Key(p.Pool)),
 		} {
 			lie(fault)
 			s, err := c.client().RevisedStatement(c.ctx, 0, 1, 3)

@@ -1492,8 +1492,8 @@ components:
 
     RevisionKey:
       type: string
-      description: Its interval, the interval after which it was solved, and its digest. Keys are ordered by those in turn.
-      pattern: "^[0-9]+-[0-9]+-[0-9a-f]{64}$"
+      description: Its interval, the version of the roster that signed it, the interval after which it was solved, and its digest. Keys are ordered by those in turn.
+      pattern: "^([0-9]+-){3}[0-9a-f]{64}$"
 
     Revision:
       type: object

@@ -121,13 +121,13 @@ majority of the replicas have it on their disks. It is safe to repeat, and one r
 			if err := correcting.Save(cmd.Context(), ledger, v, args[1:]); err != nil {
 				return err
 			}
-			if final, _ := correcting.FinalOf(cmd.Context(), ledger, v.Interval()); final != nil && final.Key() != v.Key() { // it is saved either way
+			if final, _ := correcting.FinalOf(cmd.Context(), ledger, v.Interval()); final != nil && final.Key(ledger.Pool()) != v.Key(ledger.Pool()) { // it is saved either way
 				fmt.Fprintf(cmd.ErrOrStderr(), "Revision %s was solved later, and stays final.\n", final.Digest().Short())
 			}
 			if flags.json {
-				return printIndented(cmd.OutOrStdout(), map[string]any{"interval": v.Interval(), "digest": v.Digest(), "key": v.Key()})
+				return printIndented(cmd.OutOrStdout(), map[string]any{"interval": v.Interval(), "digest": v.Digest(), "key": v.Key(ledger.Pool())})
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The revision of interval %d is saved. Each replica serves it at\n/v1/revisions/%s\n", v.Interval(), v.Key())
+			fmt.Fprintf(cmd.OutOrStdout(), "The revision of interval %d is saved. Each replica serves it at\n/v1/revisions/%s\n", v.Interval(), v.Key(ledger.Pool()))
 			return nil
 		},
 	}

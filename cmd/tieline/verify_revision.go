@@ -40,7 +40,7 @@ func checkRevisions(p *pool.Pool, verdicts []*verdict) {
 	}
 	for _, v := range verdicts {
 		for _, other := range verdicts {
-			if v.revision != nil && other.revision != nil && v.Interval == other.Interval && v.revision.Key().Compare(other.revision.Key()) < 0 {
+			if v.revision != nil && other.revision != nil && v.Interval == other.Interval && v.revision.Key(p).Compare(other.revision.Key(p)) < 0 {
 				v.say("  REPLACED  by %s, which was solved later", other.File)
 			}
 		}

@@ -102,7 +102,7 @@ def verify_revision(known: dict[str, Json], first: Json, v: Json) -> None:
     check_bound(first, c, d)
     need(c["roster"] in known, "it is of another pool, or of a newer pool.json")
     then, now = known[c["first"]["roster"]], known[c["roster"]]
-    need(after["roster"] == c["roster"] and after["interval"] >= d["interval"],
+    need(after["roster"] == c["roster"] and d["interval"] <= after["interval"] < 2**53,
          "it was not solved after its dispatch, under its roster")
     name = digest("rerun", check_correction(now, c) + base(after)).hex()
     need(d["certificate"]["roster"] == name == d["certificate"]["voters"],

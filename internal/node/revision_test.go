@@ -27,7 +27,7 @@ func TestARevisionOutlastsALostDiskAndThenAllOfThem(t *testing.T) {
 		check(p.replicas[1].Revisions().Add(v))
 		everywhere := func() bool {
 			for _, r := range p.replicas[1:] {
-				if _, err := r.Revisions().Get(v.Key()); err != nil || !r.Revisions().Complete() {
+				if _, err := r.Revisions().Get(v.Key(known)); err != nil || !r.Revisions().Complete() {
 					return false
 				}
 			}

@@ -22,7 +22,8 @@ A revision proves itself, so the replicas need no agreement. An idle pair compar
 Nothing here was timed: it is no part of an interval.
 
 **No signature shows that there is no revision.** So a reader hears a majority, and a replica that has just started is silent until every majority has a member among the peers that it has heard.
-With three replicas that is both peers. The ledger does better, since agents vouch for its end. Agents know nothing of revisions, so one site down and another restarted stops `--revised`.
+With three replicas that is both peers. With five, an attack had four that lacked a revision vouch for one another, so a peer now counts only if it is complete itself, or if all are heard.
+The ledger does better, since agents vouch for its end. Agents know nothing of revisions, so one site down and another restarted stops `--revised`.
 A mark on the disk that says "level" would cure that, but a disk that was rolled back has the mark too. A bill that silently lacks a revision is worse than a late one.
 
 ## Two revisions of one interval
@@ -32,7 +33,7 @@ A mark on the disk that says "level" would cure that, but a disk that was rolled
 | The first that is saved stands | Replicas would have to agree which that was, and a bad revision would stand for ever. |
 | A chain, with one consent for each number, as for amendments | Two drafts with half the consents each stop the interval for good. Each operator must remember what it has signed. |
 | The later proposal | That was the first plan. But the proposer picks that time, and one in the year 2200 could never be replaced. |
-| **The one that was solved later** | Nothing found. Every covered agent has sealed the interval after which it was solved, so it takes no clock and no memory. A digest breaks a tie. |
+| **The one that was solved later** | Every covered agent has sealed the interval after which it was solved, so it takes no clock and no memory. But an attack showed that retired keys could claim interval 2⁴⁰, and stay final for ever. So the roster's version ranks first. A digest breaks a tie. |
 
 The later one replaces the earlier whole. Since a rerun starts from the first bids, it undoes another region's correction, and `consent` says so. To keep both, a correction would have to name a commitment for each of several regions.
 
@@ -40,7 +41,8 @@ The later one replaces the earlier whole. Since a rerun starts from the first bi
 
 Consents are by today's keys, since old ones may be gone or stolen. Counting only today's operators would let newcomers move old members' money, so both sets must give over two thirds.
 A replica's API takes no new revision under an older roster. Its peers do pass such revisions on, since they cannot tell when one was saved.
-So one lying replica could plant one, if it also had the retired keys of every region that the dispatch covers. Only the chain could rule that out.
+So one lying replica can save a draft whose consents were given before the amendment. It could plant any figures if it also had the retired keys of every region that the rerun covers.
+Only the chain could rule that out. A revision under today's keys replaces either.
 
 ## What is shown
 

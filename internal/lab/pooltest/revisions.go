@@ -16,6 +16,14 @@ func (p *Pool) DraftOf(interval uint64, alter ...func(*dispatch.Head, []dispatch
 
 // DraftWithout is DraftOf, for a correction that has some regions held.
 func (p *Pool) DraftWithout(interval uint64, held []int, alter ...func(*dispatch.Head, []dispatch.Part)) *signed.Revision {
+	inForce, _ := p.Latest().InForce()
+	after := p.Record(inForce).Outcome.Base()
+	after.Roster = p.Pool.Current().Hash // as if that dispatch had come after any amendment
+	return p.DraftAfter(interval, after, held, alter...)
+}
+
+// DraftAfter is DraftWithout, and claims to be solved after any dispatch.
+func (p *Pool) DraftAfter(interval uint64, after pool.Base, held []int, alter ...func(*dispatch.Head, []dispatch.Part)) *signed.Revision {
 	first, now := &p.Record(interval).Outcome, p.Pool.Current()
 	c := signed.Correction{
 		Roster: now.Hash, First: first.Base(), Region: 1, Commitment: pool.RandomHash(p.random),
@@ -24,9 +32,7 @@ func (p *Pool) DraftWithout(interval uint64, held []int, alter ...func(*dispatch
 	for _, m := range now.Agents {
 		c.AddLeave(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(c.Digest())})
 	}
-	inForce, _ := p.Latest().InForce()
-	after, fork := p.Record(inForce).Outcome.Base(), p.Fork()
-	after.Roster = now.Hash // as if that dispatch had come after any amendment
+	fork := p.Fork()
 	fork.Pool = must(p.Pool.Rerun(must(c.Terms(after, first.Head.Absent))))
 	fork.Records = p.Records[:slices.Index(p.Records, p.Record(interval))]
 	head, parts := fork.draft(c.LeftOut(first.Head.Absent))

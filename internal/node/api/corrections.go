@@ -141,10 +141,10 @@ func (s *Server) revise(c Corrector, w http.ResponseWriter, req *http.Request) e
 	gate.Release(req.Context())
 	ctx, cancel := context.WithTimeout(req.Context(), spreadTimeout)
 	defer cancel()
-	if c.Revisions().AwaitSpread(ctx, v.Key()) != nil {
+	if c.Revisions().AwaitSpread(ctx, v.Key(s.replica.Pool())) != nil {
 		return errRevisionNotSpread
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"key": v.Key()})
+	return writeJSON(w, http.StatusOK, map[string]any{"key": v.Key(s.replica.Pool())})
 }
 
 func (s *Server) admitRevision(kept *revisions.Keeper, body []byte) (*signed.Revision, error) {
@@ -154,7 +154,7 @@ func (s *Server) admitRevision(kept *revisions.Keeper, body []byte) (*signed.Rev
 		return nil, rejected(err)
 	}
 	// An amendment may have retired stolen keys, so only a repeat of what is kept may be signed with older ones.
-	if keys, _ := kept.Keys(); v.Correction.Roster != p.Current().Hash && !slices.Contains(keys, v.Key()) {
+	if keys, _ := kept.Keys(); v.Correction.Roster != p.Current().Hash && !slices.Contains(keys, v.Key(s.replica.Pool())) {
 		return nil, rejected(signed.ErrLapsed)
 	}
 	first, err := s.replica.Record(v.Interval())

@@ -35,7 +35,7 @@ func TestACorrectionGoesFromItsLeavesToARevision(t *testing.T) {
 		p := pooltest.NewSaved()
 		replica, c := stagedCorrector(t, p)
 		v := p.Revise(1)
-		path, key, few := "/v1/corrections/"+v.Correction.Digest().String(), v.Key().String(), v.Correction
+		path, key, few := "/v1/corrections/"+v.Correction.Digest().String(), v.Key(p.Pool).String(), v.Correction
 		few.Leaves = few.Leaves[:2]
 		c.post(400, "/v1/corrections", []byte(`{"leave":[]}`), "not a correction")
 		c.post(409, "/v1/corrections", must(json.Marshal(few)), "leave of 2 operators")
@@ -82,7 +82,7 @@ func TestAReplicaSavesNoRevisionThatThePoolHasNotAgreedTo(t *testing.T) {
 		p.Rotate(pool.Agent(1))
 		replica.Change(func(s *apitest.State) { s.Alone, s.History = false, *p })
 		post(409, late, "amended since")
-		post(200, saved, saved.Key().String())
+		post(200, saved, saved.Key(p.Pool).String())
 	})
 }
 

@@ -162,7 +162,7 @@ func readSample(t *testing.T, dir string, proven map[signed.Offence]bool) {
 		if v, err := document.ReadRevision(p, must(os.ReadFile(path))); err != nil {
 			t.Errorf("%s: %v\n%s", path, err, unreadable)
 		} else {
-			served(path, must(document.WriteRevision(p, must(ledger.shelved(t.Context(), v.Key())))))
+			served(path, must(document.WriteRevision(p, must(ledger.shelved(t.Context(), v.Key(p))))))
 		}
 	}
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "documents", "proof-*"))) {

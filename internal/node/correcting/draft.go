@@ -82,11 +82,11 @@ func MovesOf(ctx context.Context, ledger *audit.Source, draft *signed.Revision) 
 	if err != nil {
 		return nil, err
 	}
-	saved := final != nil && final.Key() == draft.Key()
+	saved := final != nil && final.Key(ledger.Pool()) == draft.Key(ledger.Pool())
 	if !saved && draft.Correction.Roster != ledger.Pool().Current().Hash {
 		return nil, signed.ErrLapsed
 	}
-	if final != nil && final.Key().Compare(draft.Key()) > 0 {
+	if final != nil && final.Key(ledger.Pool()).Compare(draft.Key(ledger.Pool())) > 0 {
 		return nil, fmt.Errorf("revision %s of interval %d was solved later than this draft, and would stay final: propose the correction again",
 			final.Digest().Short(), draft.Interval())
 	}

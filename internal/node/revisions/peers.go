@@ -41,9 +41,10 @@ type peer struct {
 	answers   chan *message.Revisions
 	differs   chan struct{} // it has shown another sum
 
-	mu    sync.Mutex
-	heard bool  // in this run the shelf has had all that the peer listed
-	holds []Key // those of the shelf's that it last listed, rising
+	mu      sync.Mutex
+	heard   bool  // in this run the shelf has had all that the peer listed
+	vouched bool  // and the peer was complete then
+	holds   []Key // those of the shelf's that it last listed, rising
 }
 
 // NewKeeper is for one replica of the pool. send must not block, and may lose a message.
@@ -100,10 +101,12 @@ func offer[T any](queue chan T, v T) {
 
 // Complete reports whether the shelf has every revision that a majority of the replicas had when this one started.
 // The disk may be old or empty, so that takes so many of the peers that every majority has one of them.
+// Their disks may be old too, so they must be complete themselves, unless every peer has been heard.
 func (k *Keeper) Complete() bool {
 	r := k.pool().Current()
 	_, whole := k.Keys()
-	return whole && k.count(func(p *peer) bool { return p.heard }) >= min(len(r.Replicas)-r.Majority()+1, len(k.peers))
+	heard, vouched := k.count(func(p *peer) bool { return p.heard }), k.count(func(p *peer) bool { return p.vouched })
+	return whole && (heard == len(k.peers) || vouched > len(r.Replicas)-r.Majority())
 }
 
 // AwaitSpread returns once a majority of the replicas have a revision that is on the shelf, by their own word.
@@ -158,14 +161,14 @@ func (k *Keeper) serve(ctx context.Context, p *peer) {
 }
 
 func (k *Keeper) answer(p *peer, q *message.GetRevisions) *message.Revisions {
-	a := &message.Revisions{Nonce: q.Nonce}
+	a := &message.Revisions{Nonce: q.Nonce, Complete: k.Complete()} // before the keys are read
 	keys, whole := k.Keys()
 	switch {
 	case q.Fetch:
 		a.Encoding, _ = k.Encoding(q.Key) // the peer asks another
 	case whole && q.Sum == sumOf(keys, whole):
 		a.Same = true
-		p.note(keys, true)
+		p.note(keys, true, false)
 	default:
 		a.Keys = KeysAfter(keys, q.Key)
 		offer(p.differs, struct{}{})
@@ -173,10 +176,10 @@ func (k *Keeper) answer(p *peer, q *message.GetRevisions) *message.Revisions {
 	return a
 }
 
-func (p *peer) note(holds []Key, heard bool) {
+func (p *peer) note(holds []Key, heard, vouched bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.holds, p.heard = holds, p.heard || heard
+	p.holds, p.heard, p.vouched = holds, p.heard || heard, p.vouched || heard && vouched
 }
 
 var errNoAnswer = errors.New("it does not answer")
@@ -194,11 +197,15 @@ func (k *Keeper) follow(ctx context.Context, p *peer, trouble func(int, error)) 
 			sleep.For(ctx, listTimeout)
 			continue
 		}
+		again := compareEvery
+		if !k.Complete() { // the peer may soon be
+			again = listTimeout
+		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
 		case <-p.differs:
-		case <-time.After(compareEvery):
+		case <-time.After(again):
 		}
 	}
 }
@@ -209,13 +216,15 @@ func (k *Keeper) compare(ctx context.Context, p *peer) error {
 	var misses []error
 	keys, whole := k.Keys()
 	q := message.GetRevisions{Sum: sumOf(keys, whole)}
+	vouched := true
 	for more := true; more; {
 		page, err := k.ask(ctx, p, q, listTimeout)
 		if err != nil {
 			return err
 		}
+		vouched = vouched && page.Complete
 		if page.Same && whole {
-			p.note(keys, true)
+			p.note(keys, true, vouched)
 			return nil
 		}
 		for _, key := range page.Keys {
@@ -231,7 +240,7 @@ func (k *Keeper) compare(ctx context.Context, p *peer) error {
 		}
 		more = len(page.Keys) == limits.RevisionsListed
 	}
-	p.note(holds, len(misses) == 0)
+	p.note(holds, len(misses) == 0, vouched)
 	return errors.Join(misses...)
 }
 

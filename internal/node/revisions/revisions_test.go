@@ -40,7 +40,7 @@ func TestOnlyAWholeRevisionWithItsConsentsIsKeptAndItOutlastsThePower(t *testing
 		d.FailAfter(writes)
 		err = open(p, d).Add(v)
 		d.PowerLoss(rand.New(rand.NewPCG(1, uint64(writes))))
-		if _, read := open(p, d).Get(v.Key()); read != nil && (err == nil || read != ErrNotKept) {
+		if _, read := open(p, d).Get(v.Key(p.Pool)); read != nil && (err == nil || read != ErrNotKept) {
 			t.Errorf("after %d writes Add gave %v, and then Get %v", writes, err, read)
 		}
 	}
@@ -54,11 +54,11 @@ func TestARevisionThatIsKeptIsNotWrittenAgain(t *testing.T) {
 	pooltest.Expect(t, "with other consents", open(p, d).Add(p.Agree(v, 2, 3, 4)), "")
 }
 
-// A trio is three replicas' keepers, of which the third may be played by a liar.
+// A trio is three or five replicas' keepers, of which the third may be played by a liar.
 type trio struct {
 	t       *testing.T
 	p       *pooltest.Pool
-	keepers [4]atomic.Pointer[Keeper]
+	keepers [6]atomic.Pointer[Keeper]
 	liar    func(*message.GetRevisions) *message.Revisions
 	lies    atomic.Int64
 }
@@ -91,7 +91,7 @@ const settle = 10 * time.Second
 func spreads(k *Keeper, v *signed.Revision) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), settle)
 	defer cancel()
-	return k.AwaitSpread(ctx, v.Key()) == nil
+	return k.AwaitSpread(ctx, v.Key(k.pool())) == nil
 }
 
 func TestAReplicaThatMayHaveLostARevisionVouchesForNoList(t *testing.T) {
@@ -116,9 +116,34 @@ func TestAReplicaThatMayHaveLostARevisionVouchesForNoList(t *testing.T) {
 		c.start(2, second.Durable())
 		time.Sleep(settle)
 		for _, k := range []*Keeper{first, third} {
-			if _, err := k.Get(v.Key()); err != nil || !k.Complete() {
+			if _, err := k.Get(v.Key(c.p.Pool)); err != nil || !k.Complete() {
 				t.Errorf("with its holder back: %v", err)
 			}
+		}
+	})
+}
+
+func TestReplicasThatHaveLostTheirDisksDoNotVouchForOneAnother(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		c, holder := &trio{t: t, p: pooltest.NewWithReplicas(5, 4, 2)}, disktest.New()
+		c.p.Save()
+		v := c.p.Revise(1)
+		must(0, open(c.p, holder).Add(v)) // as were the disks that replicas 1 and 2 have lost
+		var stop [6]func()
+		for _, id := range []int{1, 2, 4, 5} {
+			_, stop[id] = c.start(id, disktest.New())
+		}
+		if time.Sleep(settle); c.keepers[1].Load().Complete() || c.keepers[4].Load().Complete() {
+			t.Error("four replicas that lack the revision say that there is none")
+		}
+		_, stop[3] = c.start(3, holder)
+		time.Sleep(settle)
+		stop[3]()
+		stop[1]()
+		first, _ := c.start(1, disktest.New())
+		time.Sleep(settle)
+		if _, err := first.Get(v.Key(c.p.Pool)); err != nil || !first.Complete() {
+			t.Errorf("three peers that vouch for their lists are not enough: %v", err)
 		}
 	})
 }
@@ -137,7 +162,7 @@ func TestADamagedRevisionIsNotServedAndIsFetchedAgain(t *testing.T) {
 			t.Errorf("the scrub found %v", err)
 		}
 		time.Sleep(settle)
-		if _, err := first.Get(v.Key()); err != nil || !first.Complete() {
+		if _, err := first.Get(v.Key(c.p.Pool)); err != nil || !first.Complete() {
 			t.Errorf("it is not mended: %v", err)
 		}
 	})
@@ -152,14 +177,14 @@ func TestALyingPeerPlantsNothingAndStopsNoOther(t *testing.T) {
 		}
 	}
 	for name, liar := range map[string]func(*message.GetRevisions) *message.Revisions{
-		"too few consents": offering(forged.Key(), forged),
-		"another's key":    offering(forged.Key(), v),
+		"too few consents": offering(forged.Key(p.Pool), forged),
+		"another's key":    offering(forged.Key(p.Pool), v),
 		"an old answer":    func(*message.GetRevisions) *message.Revisions { return &message.Revisions{Nonce: 1, Same: true} },
 		"no answer for one": func(q *message.GetRevisions) *message.Revisions {
-			return &message.Revisions{Nonce: map[bool]uint64{true: 1}[q.Fetch], Keys: []Key{forged.Key()}}
+			return &message.Revisions{Nonce: map[bool]uint64{true: 1}[q.Fetch], Keys: []Key{forged.Key(p.Pool)}}
 		},
 		"one page for ever": func(*message.GetRevisions) *message.Revisions {
-			return &message.Revisions{Keys: slices.Repeat([]Key{v.Key()}, limits.RevisionsListed), Encoding: wire.Encode(v)}
+			return &message.Revisions{Keys: slices.Repeat([]Key{v.Key(p.Pool)}, limits.RevisionsListed), Encoding: wire.Encode(v)}
 		},
 		"no end": func(q *message.GetRevisions) *message.Revisions {
 			a := new(message.Revisions)
@@ -177,7 +202,7 @@ func TestALyingPeerPlantsNothingAndStopsNoOther(t *testing.T) {
 			const watched = fetchTimeout + settle
 			const mostAsked = int64(2 * (1 + mostMisses) * watched / listTimeout) // by the two, in comparisons that fail
 			time.Sleep(watched)
-			if keys, _ := first.Keys(); !slices.Equal(keys, []Key{v.Key()}) || first.Complete() || c.lies.Load() > mostAsked {
+			if keys, _ := first.Keys(); !slices.Equal(keys, []Key{v.Key(p.Pool)}) || first.Complete() || c.lies.Load() > mostAsked {
 				t.Errorf("after %d lies it has %v, and is complete: %t", c.lies.Load(), keys, first.Complete())
 			}
 		})
@@ -213,7 +238,7 @@ func TestAListOfSeveralPagesIsComparedToItsEnd(t *testing.T) {
 		behind, _ := c.start(1, d)
 		c.start(2, ahead)
 		time.Sleep(settle)
-		must(behind.Get(v.Key()))
+		must(behind.Get(v.Key(c.p.Pool)))
 	})
 }
 
@@ -227,7 +252,7 @@ func TestABackupKeepsWhatItHasAndSaysWhatItLacks(t *testing.T) {
 	pooltest.Expect(t, "mended", Check(backup, must(Copy(data, backup, keys))), "")
 	pooltest.Expect(t, "from an empty disk", Check(backup.Durable(), must(Copy(disktest.New(), backup, keys))), "")
 
-	must(0, backup.Remove(nameOf(v.Key())))
+	must(0, backup.Remove(nameOf(v.Key(p.Pool))))
 	pooltest.WantError(t, Check(backup, keys), "damaged or missing")
 	restored := disktest.New()
 	must(Copy(backup, restored, keys))

@@ -67,7 +67,7 @@ func (s *Shelf) Add(v *signed.Revision) error {
 	if err := v.Verify(s.pool()); err != nil {
 		return err
 	}
-	k := v.Key()
+	k := v.Key(s.pool())
 	if _, err := s.Encoding(k); err == nil {
 		return nil
 	}

@@ -18,6 +18,7 @@ type GetRevisions struct {
 // A Revisions answers that.
 type Revisions struct {
 	Nonce    uint64
+	Complete bool                 // the sender vouches that it lacks no revision
 	Same     bool                 // the sum is the sender's too, so it lists nothing
 	Keys     []signed.RevisionKey // rising; a full page may have another after it
 	Encoding []byte               // of the revision that was asked for, if the sender has it whole
@@ -32,6 +33,7 @@ func (g *GetRevisions) Code(c *wire.Coder) {
 
 func (r *Revisions) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Nonce)
+	c.Bool(&r.Complete)
 	c.Bool(&r.Same)
 	wire.List(c, &r.Keys, limits.RevisionsListed)
 	c.Bytes(&r.Encoding)

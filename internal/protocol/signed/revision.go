@@ -35,6 +35,9 @@ func (v *Revision) Verify(p *pool.Pool) error {
 	if err := v.Rerun.Verify(p); err != nil {
 		return err
 	}
+	if v.After.Interval >= 1<<keyBits {
+		return errors.New("no pool reaches the interval after which it claims to be solved")
+	}
 	now, _ := p.Roster(v.Correction.Roster) // the rerun has been verified under both
 	then, _ := p.Roster(v.Correction.First.Roster)
 	digest, involved := v.Digest(), 0
@@ -86,7 +89,7 @@ func ReadRevision(p *pool.Pool, k RevisionKey, encoding []byte) (*Revision, erro
 	if err := v.Verify(p); err != nil {
 		return nil, err
 	}
-	if v.Key() != k {
+	if v.Key(p) != k {
 		return nil, errors.New("it is another revision than the one that was asked for")
 	}
 	return v, nil
@@ -106,18 +109,27 @@ func codeConsents(c *wire.Coder, list *[]pool.Consent) {
 
 // A RevisionKey names a revision, and ranks it. Of an interval's revisions the one with the highest key is final.
 // That is the one that was solved last, which every covered agent has signed for, so nobody's clock or order of arrival decides.
+// The version comes first, so that today's keys can always outrank whatever a thief has signed with retired ones.
 type RevisionKey struct {
 	Interval uint64
+	Version  uint64 // of the roster whose keys signed it
 	After    uint64 // the binding interval in whose idle time it was solved
 	Digest   pool.Hash
 }
 
-// Key is that of a revision whose rerun has been verified.
-func (v *Revision) Key() RevisionKey { return RevisionKey{v.Interval(), v.After.Interval, v.Digest()} }
+// keyBits keeps each number of a key exact in JSON.
+const keyBits = 53
+
+// Key is that of a revision whose rerun has been verified in this pool.
+func (v *Revision) Key(p *pool.Pool) RevisionKey {
+	r, _ := p.Roster(v.Correction.Roster)
+	return RevisionKey{v.Interval(), uint64(r.Version), v.After.Interval, v.Digest()}
+}
 
 // Compare gives the order of keys.
 func (k RevisionKey) Compare(other RevisionKey) int {
-	return cmp.Or(cmp.Compare(k.Interval, other.Interval), cmp.Compare(k.After, other.After), bytes.Compare(k.Digest[:], other.Digest[:]))
+	return cmp.Or(cmp.Compare(k.Interval, other.Interval), cmp.Compare(k.Version, other.Version),
+		cmp.Compare(k.After, other.After), bytes.Compare(k.Digest[:], other.Digest[:]))
 }
 
 // FinalKey finds an interval's highest key in a rising list.
@@ -129,23 +141,28 @@ func FinalKey(keys []RevisionKey, interval uint64) (k RevisionKey, found bool) {
 	return keys[end-1], true
 }
 
-func (k RevisionKey) String() string { return fmt.Sprintf("%d-%d-%s", k.Interval, k.After, k.Digest) }
+func (k RevisionKey) String() string {
+	return fmt.Sprintf("%d-%d-%d-%s", k.Interval, k.Version, k.After, k.Digest)
+}
 
 func (k RevisionKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
 func (k *RevisionKey) UnmarshalText(text []byte) error {
-	interval, rest, _ := strings.Cut(string(text), "-")
-	after, digest, _ := strings.Cut(rest, "-")
-	k.Interval, _ = strconv.ParseUint(interval, 10, 53) // whatever fails to parse is not written back as it came
-	k.After, _ = strconv.ParseUint(after, 10, 53)
-	if k.Digest.UnmarshalText([]byte(digest)) != nil || k.String() != string(text) {
-		return errors.New("a revision's key is INTERVAL-AFTER-DIGEST")
+	rest := string(text)
+	for _, number := range []*uint64{&k.Interval, &k.Version, &k.After} {
+		var digits string
+		digits, rest, _ = strings.Cut(rest, "-")
+		*number, _ = strconv.ParseUint(digits, 10, keyBits) // whatever fails to parse is not written back as it came
+	}
+	if k.Digest.UnmarshalText([]byte(rest)) != nil || k.String() != string(text) {
+		return errors.New("a revision's key is INTERVAL-VERSION-AFTER-DIGEST")
 	}
 	return nil
 }
 
 func (k *RevisionKey) Code(c *wire.Coder) {
 	wire.Uint(c, &k.Interval)
+	wire.Uint(c, &k.Version)
 	wire.Uint(c, &k.After)
 	k.Digest.Code(c)
 }

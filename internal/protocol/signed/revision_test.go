@@ -55,10 +55,10 @@ func TestTheRevisionThatWasSolvedLastIsFinal(t *testing.T) {
 	p := pooltest.NewSaved()
 	var keys []signed.RevisionKey
 	for range 6 {
-		keys = append(keys, p.Revise(1).Key())
+		keys = append(keys, p.Revise(1).Key(p.Pool))
 		p.Save()
 	}
-	last, other := keys[5], p.Revise(3).Key()
+	last, other := keys[5], p.Revise(3).Key(p.Pool)
 	keys = append(keys, other)
 	slices.SortFunc(keys, signed.RevisionKey.Compare)
 	for interval, want := range []signed.RevisionKey{1: last, 3: other, 4: {}} {
@@ -68,23 +68,39 @@ func TestTheRevisionThatWasSolvedLastIsFinal(t *testing.T) {
 	}
 }
 
+func TestRetiredKeysSignNoRevisionThatTodaysCannotReplace(t *testing.T) {
+	p := pooltest.NewSaved()
+	thief := p.Fork()
+	p.Rotate(pool.Agent(1))
+	p.Save()
+	forged := func(after uint64) *signed.Revision {
+		base := thief.Latest().Base()
+		base.Interval = after
+		return thief.Agree(thief.DraftAfter(1, base, nil), 1, 2, 3)
+	}
+	if forged(1<<40).Key(p.Pool).Compare(p.Revise(1).Key(p.Pool)) > 0 {
+		t.Error("the thief's revision stays final")
+	}
+	pooltest.WantError(t, forged(1<<53).Verify(p.Pool), "no pool reaches")
+}
+
 func TestARevisionIsReadOnlyUnderItsOwnKeyAndDispatch(t *testing.T) {
 	p := pooltest.NewSaved()
 	v, other := p.Revise(1), p.Revise(1)
 	read := func(k signed.RevisionKey, v *signed.Revision) error {
 		return pooltest.ErrorOf(signed.ReadRevision(p.Pool, k, wire.Encode(v)))
 	}
-	pooltest.Expect(t, "its own", read(v.Key(), v), "")
-	pooltest.WantError(t, read(other.Key(), v), "another revision")
-	pooltest.WantError(t, read(v.Key(), p.Agree(v, 1, 2)), "needs 3")
-	pooltest.WantError(t, pooltest.ErrorOf(signed.ReadRevision(p.Pool, v.Key(), append(wire.Encode(v), 0))), "")
+	pooltest.Expect(t, "its own", read(v.Key(p.Pool), v), "")
+	pooltest.WantError(t, read(other.Key(p.Pool), v), "another revision")
+	pooltest.WantError(t, read(v.Key(p.Pool), p.Agree(v, 1, 2)), "needs 3")
+	pooltest.WantError(t, pooltest.ErrorOf(signed.ReadRevision(p.Pool, v.Key(p.Pool), append(wire.Encode(v), 0))), "")
 	pooltest.WantError(t, pooltest.ErrorOf(v.InPlaceOf(p.Save().Digest())), "two histories")
 
 	var k signed.RevisionKey
-	if err := k.UnmarshalText([]byte(v.Key().String())); err != nil || k != v.Key() {
+	if err := k.UnmarshalText([]byte(v.Key(p.Pool).String())); err != nil || k != v.Key(p.Pool) {
 		t.Errorf("a key is read back as %v: %v", k, err)
 	}
 	for _, text := range []string{"", "1-1", "0" + k.String(), "+" + k.String(), k.String() + "0", "99999999999999999999" + k.String()} {
-		pooltest.WantError(t, k.UnmarshalText([]byte(text)), "INTERVAL-AFTER-DIGEST")
+		pooltest.WantError(t, k.UnmarshalText([]byte(text)), "INTERVAL-VERSION-AFTER-DIGEST")
 	}
 }
