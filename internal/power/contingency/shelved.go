@@ -48,7 +48,8 @@ func (s *Shelved) Survey(budget *Budget) (over bool) {
 // Patch returns a copy for one audit. Several may be in use at once.
 func (s *Shelved) Patch() *Patch {
 	p := *s.patch
-	if p.x = s.columns.Value(); p.x == nil {
+	p.x = s.columns.Value()
+	if p.x == nil {
 		p.x = p.skeleton.ownColumns(p.regionIndex)
 	}
 	return &p
