@@ -30,8 +30,30 @@ Only the first of each pair was built.
 | One replica's summons starts it, and speaks for itself | Replicas that agree on a queue. Heeding one summons from each is enough to keep a liar from blocking the rest. |
 | The summons has the agent's two old parts | An agent that catches up from the second replicas. It would begin under the founding roster, with a signer that has forgotten what it signed there. |
 | Today's keys on that day's roster | That day's keys. A correction often follows a lie, and so a rotation. |
-| Replicas keep one stand-in for each absence | The held region makes it again from its bid. It would have to be up, and could refuse. |
+| Replicas keep every dispatch's stand-ins: 0.2 MB an interval at 10,000 buses, against the ledger's 0.08 | The held region makes its own again from its bid. It would have to be up, and could refuse. |
 | Either side of a close call, and no cuts | No draft for such an interval. Round data make close calls, and the operators see the figures before they sign. |
+
+## A region that declines
+
+The first design needed every region that had bid, so that nobody could move a figure by staying away. But that is a veto, and the winner of a wrong price would keep all of it.
+
+| option | |
+| --- | --- |
+| Leave out whoever is late, as a binding interval does | A fault or a leader would choose the figures. Not built. |
+| **The correction names the regions to hold, so a quorum's leave covers that** | Chosen. It is the ordinary absence, with its audits, and one more field. It also serves for a region that has left the pool, has lost its bid, or keeps the rounds from converging. |
+| Hold the region at its first dispatch's outputs | Those answered the wrong price. And a part that is held in its own interval would break the rule by which every reader tells a held part. Not built. |
+
+**Being held is not neutral.** In the test's pool of 80 buses, whose load falls by a tenth in that interval, this is what each region owed the others, in $/h:
+
+| region | first dispatch | the draft with all | the draft that holds it |
+| --- | --- | --- | --- |
+| 2 | 3,337 | −3,954 | −2,267 |
+| 3 | 5,207 | 5,494 | 4,275 |
+| 4 | −711 | −1,454 | −2,090 |
+
+So two of the three owe less if they are held, and one of them less than at first. That is R43. A held region keeps the outputs and loads of the interval before, and its ties are valued at the neighbours' ends.
+Every other price can move too: [an attack](../reviews/README.md) took one from $48 to $4,427 by holding a region, with no input changed.
+A rule that it never gains would need the figures that it has withheld. The operators see these before they consent.
 
 ## Wrong guesses
 
@@ -41,7 +63,6 @@ Only the first of each pair was built.
 
 ## What is left
 
-- R43: a region that stays out of every rerun prevents the correction.
+- R43, above. And once the replicas have dropped an interval's stand-ins, every region that bid has its veto again.
 - A region that bids again under its old commitment is caught only by an audit. With the same offers, no unit's output moves against its price, so the two dispatches alone could bound that. It was not built.
-- A region that went absent in the very interval in which an amendment refitted its stand-in cannot be held again, since only the refitted one is kept.
 - The simulator has no second runs. Faults in a rerun are played only by the tests of package `node`.

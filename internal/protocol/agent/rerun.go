@@ -57,7 +57,7 @@ func (g *Reruns) called(s *message.Summons) (*dispatch.Part, error) {
 	if !first.Follows(g.Pool, before) {
 		return nil, errors.New("the summons lacks the outcome that the corrected dispatch followed")
 	}
-	if s.First.Part == nil || slices.Contains(s.Correction.LeftOut(first.Head.Absent), g.region) {
+	if slices.Contains(s.Correction.LeftOut(first.Head.Absent), g.region) {
 		return nil, nil
 	}
 	return s.First.Part, nil

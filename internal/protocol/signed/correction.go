@@ -45,12 +45,12 @@ func (c *Correction) VerifyProposed(p *pool.Pool) error {
 	switch {
 	case err != nil:
 		return err
-	case r.IsPast() || r.IsSecondRun():
+	case r.IsSecondRun():
 		return fmt.Errorf("version %d of the pool has no corrections", r.Version)
 	case c.Reason == "" || len(c.Reason) > MaxCorrectionReason || !utf8.ValidString(c.Reason):
 		return fmt.Errorf("a correction needs a reason, of at most %d bytes of UTF-8", MaxCorrectionReason)
-	case c.Region <= 0 || c.ProposedMs <= 0 || c.Commitment.IsZero():
-		return errors.New("a correction needs a region, a time and a commitment to inputs")
+	case c.ProposedMs <= 0 || c.Commitment.IsZero():
+		return errors.New("a correction needs a time and a commitment to inputs")
 	}
 	if err := bounds.Check(p, c); err != nil {
 		return err
@@ -101,6 +101,9 @@ func (c *Correction) Fits(p *pool.Pool, first *Outcome) error {
 		if !bid(region) || region == c.Region || i > 0 && region <= c.Without[i-1] {
 			return fmt.Errorf("it cannot go without region %d, which is the proposer, did not bid, or is out of order", region)
 		}
+	}
+	if len(c.Without) > 0 && then.Settings.BeginTogether && first.Head.Previous.IsZero() {
+		return errors.New("the pool's first dispatch must cover every region, and so must its correction")
 	}
 	return pool.CheckCorrectable(then, now, c.LeftOut(first.Head.Absent))
 }

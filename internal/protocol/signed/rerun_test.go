@@ -56,7 +56,6 @@ func TestACorrectionNeedsItsOwnRegionAndAQuorumsLeave(t *testing.T) {
 		"a rerun's roster":         signedAs(func(c *signed.Correction) { c.Roster = second.Current().Hash }),
 		"no reason":                signedAs(func(c *signed.Correction) { c.Reason = "" }),
 		"a reason that is no text": signedAs(func(c *signed.Correction) { c.Reason = "\xff" }),
-		"a long reason":            edited(func(c *signed.Correction) { c.Reason = strings.Repeat("x", signed.MaxCorrectionReason+1) }),
 		"no commitment":            signedAs(func(c *signed.Correction) { c.Commitment = pool.Hash{} }),
 		"no time":                  signedAs(func(c *signed.Correction) { c.ProposedMs = 0 }),
 		"a time beyond all":        signedAs(func(c *signed.Correction) { c.ProposedMs = 1 << 60 }),
@@ -64,6 +63,10 @@ func TestACorrectionNeedsItsOwnRegionAndAQuorumsLeave(t *testing.T) {
 		if c.Verify(second) == nil {
 			t.Error("a correction verifies with", name)
 		}
+	}
+	good.Reason = strings.Repeat("x", signed.MaxCorrectionReason+1)
+	if err := good.Verify(p.Pool); err == nil || !strings.Contains(err.Error(), "a reason, of at most") {
+		t.Error("of a long reason it says:", err)
 	}
 }
 
@@ -88,6 +91,7 @@ func TestACorrectionFitsOnlyItsOwnDispatchAndARegionThatBidThere(t *testing.T) {
 			t.Error("it fits, though it is", name)
 		}
 	}
+	unamended := p.Pool
 	for _, c := range []struct {
 		leaves int
 		fits   bool
@@ -96,6 +100,11 @@ func TestACorrectionFitsOnlyItsOwnDispatchAndARegionThatBidThere(t *testing.T) {
 		if good.Roster = p.Pool.Current().Hash; (good.Fits(p.Pool, first) == nil) != c.fits {
 			t.Errorf("once region %d has left: %v", c.leaves, good.Fits(p.Pool, first))
 		}
+	}
+	later := &signed.Outcome{Head: &dispatch.Head{Roster: good.Roster, Interval: 4}}
+	good.Roster, good.First = unamended.Current().Hash, later.Base()
+	if good.Fits(unamended, later) == nil {
+		t.Error("it fits a dispatch of an unknown roster")
 	}
 }
 
@@ -133,6 +142,11 @@ func TestARerunIsBoundToTheInputsAndTheRegionsOfTheFirstDispatch(t *testing.T) {
 			t.Error("a rerun verifies with", name)
 		}
 	}
+	binding, short, lapsed := *good, *good, *good
+	binding.Outcome, short.Outcome.Parts, lapsed.After.Roster = *first, good.Outcome.Parts[:1], pool.Hash{1}
+	if _, err := binding.Under(p.Pool); err == nil || short.BoundTo(p.Pool, first) == nil || lapsed.Verify(p.Pool) != signed.ErrLapsed {
+		t.Error("the first dispatch is read as its rerun, or one with few parts is bound to it, or one has not lapsed")
+	}
 	good.Correction.First.Dispatch[0]++
 	if good.BoundTo(p.Pool, first) == nil {
 		t.Error("a rerun is bound to a dispatch that it does not name")
@@ -167,6 +181,9 @@ func TestNothingOfTheBindingRunCountsInARerunFromItsIntervalOnNorTheReverse(t *t
 	if first.Verify(second) == nil || lock.Verify(second) == nil || notice.Verify(second) == nil {
 		t.Error("the first dispatch, its lock or a notice counts in the rerun")
 	}
+	if superseded, _ := second.Version(1); lock.Certificate.Header.Verify(superseded) == nil {
+		t.Error("a header of the binding run counts in the rerun")
+	}
 	other, _ := p.DraftOf(2).Under(p.Pool)
 	if draft.Outcome.Verify(p.Pool) == nil || draft.Outcome.Verify(other) == nil {
 		t.Error("a rerun's dispatch counts in the binding run, or in another rerun")
@@ -195,8 +212,11 @@ func TestARerunHoldsJustTheRegionsThatItsLeavesName(t *testing.T) {
 	first := p.Save()
 	d := p.DraftOf(2).Rerun
 	asked := d.Correction.Digest()
-	if d.Correction.Without = []int{3, 2}; d.Correction.Fits(p.Pool, first) == nil || d.Correction.Digest() == asked {
-		t.Error("its regions may be in any order, or its leaves do not cover them")
+	for _, held := range [][]int{{3, 2}, {1}} {
+		d.Correction.Without = held
+		if d.Correction.Fits(p.Pool, first) == nil || d.Correction.Digest() == asked {
+			t.Error("it may go without regions", held, "or its leaves do not cover those")
+		}
 	}
 	if d.Correction.Without = []int{2}; d.BoundTo(p.Pool, first) == nil {
 		t.Error("it covers a region that was to be held")
@@ -204,5 +224,20 @@ func TestARerunHoldsJustTheRegionsThatItsLeavesName(t *testing.T) {
 	d.Outcome.Head.Absent, d.Outcome.Parts[1].Commitment = []int{2}, p.Record(1).Outcome.Parts[1].Commitment
 	if d.Outcome.Parts[1].Commitment[0]++; d.BoundTo(p.Pool, first) != nil {
 		t.Error("a held region must repeat the commitment of a bid that was not used")
+	}
+}
+
+func TestAPoolThatBeganTogetherHoldsNoRegionInARerunOfItsFirstDispatch(t *testing.T) {
+	p := pooltest.New(4, 2)
+	founding := p.Pool.Founding
+	founding.Settings.BeginTogether = true
+	p.Pool, _ = pool.Found(founding)
+	for interval, fits := range []bool{false, true} {
+		first := p.Save()
+		c := p.DraftOf(first.Last()).Correction
+		c.Without = []int{4}
+		if err := c.Fits(p.Pool, first); (err == nil) != fits {
+			t.Errorf("interval %d: %v", interval+1, err)
+		}
 	}
 }
