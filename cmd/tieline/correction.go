@@ -26,7 +26,7 @@ func correctionCommand() *cobra.Command {
 		Long: `One operator proposes its true inputs, and a quorum allow the interval to be solved
 again. That gives a draft. Once over two thirds of the operators have seen what it moves
 and consented, it is saved as a revision, for 'statement --revised' and 'export --revised'.
-No dispatch changes, and no operator shows its data to another. See docs/corrections.md.`,
+No dispatch changes, and no operator hands its bid to another. See docs/corrections.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
