@@ -143,6 +143,16 @@ func TestAFirstCopyIsLittleLargerThanTheNext(t *testing.T) {
 	}
 }
 
+func TestANewLeadersFirstCopyIsAsSmall(t *testing.T) {
+	t.Parallel()
+	s := withFearedOutages(Fault{At: Moment{Interval: 1, Message: "Final"}, Whom: Replicas(1), What: Crash(Killed, KeptDisk), For: 5 * time.Second})
+	sent := copiesSent(&s)
+	r := play(t, s, allSaved, namesNobody)
+	if turn := r.Intervals[1].Outcome.Ballot.Turn; turn < 2 || 4*sent[1] > 5*sent[2] {
+		t.Errorf("the first is saved in turn %d, and the largest copies by interval are %v", turn, sent)
+	}
+}
+
 var falsePreviewer = treachery("previews other lines", pool.ReplicaRole, func(traitor) plot {
 	return func(p packet) []packet {
 		if m, is := p.Message.(*message.Forecast); is && m.Preview != nil {
