@@ -29,6 +29,9 @@ type Length struct {
 	Folded        Bitmap
 }
 
+// MaxFoldedBytes bounds a Length's bitmap, since a replica may have to keep a request. Entries beyond that are sent again.
+const MaxFoldedBytes = 512
+
 // An Omission says how to make up the first entries of a list that a brief shows. Those that are not sent come from the stock.
 type Omission struct {
 	Entries      int
@@ -67,7 +70,11 @@ func marked(count int, is func(i int) bool) Bitmap {
 // lengthsOf takes some lists, whose numbers count from first.
 func lengthsOf[T listed[T]](lists map[int][]T, first int) (lengths []Length) {
 	for _, list := range slices.Sorted(maps.Keys(lists)) {
-		if held := lists[list]; len(held) > 0 {
+		held := lists[list]
+		if most := 8 * MaxFoldedBytes; len(held) > most && slices.ContainsFunc(held[most:], T.isFolded) {
+			held = held[:most]
+		}
+		if len(held) > 0 {
 			lengths = append(lengths, Length{first + list, len(held), marked(len(held), func(i int) bool { return held[i].isFolded() })})
 		}
 	}

@@ -162,3 +162,11 @@ func TestAnAuditorRemembersLinesThatAreTooFewForAResult(t *testing.T) {
 		t.Errorf("it names %v", Remember(b).Known)
 	}
 }
+
+func TestAStockNamesNoMoreFoldedEntriesThanARequestHasRoomFor(t *testing.T) {
+	const long = 8*MaxFoldedBytes + 1
+	lengths := lengthsOf(map[int][]Outage{0: make([]Outage, long), 1: slices.Repeat([]Outage{{Folded: true}}, long)}, 0)
+	if lengths[0].Entries != long || lengths[1].Entries != long-1 || len(lengths[1].Folded) != MaxFoldedBytes {
+		t.Errorf("it names %d whole and %d folded", lengths[0].Entries, lengths[1].Entries)
+	}
+}
