@@ -13,13 +13,14 @@ import (
 // A memory is what the last round took of each region's offers. Within an interval those lists only grow.
 type memory struct {
 	interval uint64
+	rows     int
 	takenMW  map[int][]float64      // by region
 	brinks   map[market.RowKey]bool // see brink.go
 }
 
 // Remember keeps what a point takes of the offers, for the later rounds of its interval, and its brinks. Its supplies must be up to date.
 func (s *ShiftFactors) Remember(m *market.Problem, p *market.Point) {
-	s.last = memory{takenMW: make(map[int][]float64, len(m.In)), brinks: brinkRows(m, p)}
+	s.last = memory{rows: len(m.Rows), takenMW: make(map[int][]float64, len(m.In)), brinks: brinkRows(m, p)}
 	for i := range m.In {
 		if bids := m.In[i].Bids(); bids != nil {
 			s.last.interval, s.last.takenMW[m.In[i].Region] = m.In[i].Interval, slices.Clone(m.Taken(p.TakenMW, i)[:len(bids.Offers)])

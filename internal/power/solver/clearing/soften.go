@@ -35,12 +35,13 @@ func (a *auction) approach(limit int64) {
 	a.soften(limit, false)
 }
 
-// littleIsNew reports whether so few offers have come to be wanted since the last round that steps for them cost less than a barrier.
-// Flat ones then put thousands of MW out of place, but those are soon back.
+// littleIsNew reports whether so few limits and wanted offers have come since the last round that steps for them cost less than a barrier.
+// Flat offers may put thousands of MW out of place, but those are soon back.
 func (a *auction) littleIsNew() bool {
-	const stepsPerOffer = 6
+	const stepsPerOffer, stepsPerRow = 6, 2
 	wanted, known := a.newlyWanted()
-	return known && !a.problem.Wide && int64(stepsPerOffer*wanted)*a.stepWork() < a.detourWork()
+	steps := stepsPerOffer*wanted + stepsPerRow*max(0, len(a.problem.Rows)-a.factors.last.rows)
+	return known && !a.problem.Wide && int64(steps)*a.stepWork() < a.detourWork()
 }
 
 // detourWork is about what a barrier counts with all that follows it, which is a stage and two fresh factors.
