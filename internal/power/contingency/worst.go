@@ -18,8 +18,8 @@ type worst struct {
 	fullMW  float64     // the needMW of a pair that is exactly full
 }
 
-// redrawnMW is the part of a relaxation that each interval draws afresh: see model.Sum.RelaxationMW.
-const redrawnMW = 1.25e-6
+// redrawnMW is the most by which one relaxation can gain on another from one interval to the next: see model.Sum.RelaxationMW.
+const redrawnMW = 2.5e-6
 
 type candidate struct {
 	Name

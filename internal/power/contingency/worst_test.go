@@ -21,8 +21,8 @@ func TestATwinThatTheNextIntervalMayMakeTheTightestIsFound(t *testing.T) {
 		}
 		return outages
 	}
-	if got := find(15e-6, 11e-6, 10e-6, 12e-6); !slices.Equal(got, []int{2, 1}) {
-		t.Errorf("got outages %v, want the tightest and the one that is a watt from it", got)
+	if got := find(15e-6, 12e-6, 10e-6, 13e-6); !slices.Equal(got, []int{2, 1}) {
+		t.Errorf("got outages %v, want the tightest and the one that is two watts from it", got)
 	}
 	if got := find(10.6e-6, 10.5e-6, 10.4e-6, 10.3e-6, 10.2e-6, 10.1e-6, 10e-6); !slices.Equal(got, []int{6, 5, 4, 3, 2}) {
 		t.Errorf("got outages %v, want only the five tightest", got)
