@@ -160,6 +160,15 @@ func (v *Survey) Loading(f Flows, n Name) float64 {
 	return n.Side() * mw / f.RatesMW[l]
 }
 
+// Parts returns the lines whose flows make up one of the pairs that Screen finds, and what each counts for.
+func (v *Survey) Parts(n Name) (lines []int, weights []float64) {
+	l, _ := v.inside.line(n.Line)
+	if k, inner := v.inside.line(n.Outage); inner {
+		return []int{l, k}, []float64{n.Side(), n.Side() * v.factor(k, l)}
+	}
+	return []int{l}, []float64{n.Side()}
+}
+
 // Fullness is Loading with the line's overload added to its rating, so that every pair which binds has 1.
 func (v *Survey) Fullness(f Flows, n Name) float64 {
 	loading := v.Loading(f, n)

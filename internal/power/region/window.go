@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
@@ -19,6 +20,8 @@ const (
 	// Or the price behind a full line might pass its offers one in a round, until the central solve was due.
 	lateWidening = 8
 	lateStep     = model.BidStep + 2
+	// A pair that an opening's trial takes beyond this share of its rating may well come to have a price.
+	fillingLoading = 0.995
 )
 
 // windowOf is how near a price must be to a unit's offer for that to be bid.
@@ -54,6 +57,29 @@ func (r *Region) nextPieces(prices []float64) []bool {
 		}
 	}
 	return marked
+}
+
+// withPenaltiesBehind returns a book that also has the shortages and surpluses which would be called on if some pairs were priced at their cap.
+// The price behind such a pair jumps by thousands of dollars. A window so wide would take in most of the pool's loads.
+func (r *Region) withPenaltiesBehind(b *book, pairs []contingency.Name, prices []float64) *book {
+	if len(pairs) == 0 || !r.method.Relative {
+		return b
+	}
+	var lines []int
+	var shadows []float64
+	for _, n := range pairs {
+		parts, weights := r.screening.survey.Parts(n)
+		for i, l := range parts {
+			lines, shadows = append(lines, l), append(shadows, weights[i]*r.Data.Penalties.ContingencyPriceCap)
+		}
+	}
+	jumps, called := r.Network.Prices(make([]float64, len(r.Network.Equivalent.Buses)), lines, shadows), &book{}
+	for i := range r.Units {
+		if u := &r.Units[i]; u.IsPenalty() && u.Movable() && distanceOf(new(u.Bid(b.fromMW[i])), prices[u.BusIndex]+jumps[u.BusIndex]) <= 0 {
+			called.offered = append(called.offered, i)
+		}
+	}
+	return r.extend(b, prices, called, 1)
 }
 
 // shownOffers are those that the replicas have seen in a saved round. To bid one again shows them no new
