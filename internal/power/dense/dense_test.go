@@ -45,6 +45,27 @@ func TestVectorInstructionsGiveTheBitsOfThePlainLoops(t *testing.T) {
 	}
 }
 
+func TestUpperProductsSkipOnlyTilesOfZeros(t *testing.T) {
+	const count, size = 300, 37
+	stride := StrideFor(size)
+	a, sum := Matrix{make([]float64, count*stride), stride}, Matrix{make([]float64, stride*stride), stride}
+	for k := range count {
+		a.Row(k, 0, size)[k*size/count], a.Row(k, 0, size)[size-1] = float64(1+k%5), 1
+	}
+	AddUpperProducts(sum, a, a, count, size)
+	for i := range size {
+		for j := i; j < size; j++ {
+			want := 0.0
+			for k := range count {
+				want += a.Row(k, 0, size)[i] * a.Row(k, 0, size)[j]
+			}
+			if got := sum.Row(i, 0, size)[j]; got != want {
+				t.Fatalf("row %d, column %d: got %g, want %g", i, j, got, want)
+			}
+		}
+	}
+}
+
 func TestRoughSumsHaveTheBitsOfPlainLoops(t *testing.T) {
 	for _, n := range []int{0, 3, 13, RoughWidth, 3 * RoughWidth} {
 		got, want := make([]float32, n), make([]float32, n)

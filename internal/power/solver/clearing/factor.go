@@ -40,34 +40,9 @@ func (a *auction) factored() []response {
 }
 
 // addRows activates those that a start brings. The caller must then compute the factor afresh.
-//
-// A third of the limits that bind feed a dead end, at least once their outage has happened. Nothing outside its region moves such
-// a row, but for rounding. Those rows go first and without that rounding, so that most of their products are zeros, and are skipped.
 func (a *auction) addRows(rows []int) {
-	const rounding = 1e-13
-	factors, isLocal := a.factors.lessKeys(a.problem, rows, a.keys), make([]bool, len(rows))
-	dense.InRuns(len(rows), len(a.problem.Island)/8, func(from, to int) {
-		for i := from; i < to; i++ {
-			isLocal[i] = dense.AllWithin(rounding, factors[i])
-		}
-	})
-	add := func(i int, factors []float64) {
-		a.addRow(rows[i], math.Copysign(1, a.point.Multipliers[rows[i]]), factors)
-	}
-	var locals []int
-	for i := range rows {
-		if isLocal[i] {
-			locals = append(locals, i)
-		}
-	}
-	slices.SortStableFunc(locals, func(i, j int) int { return a.problem.Rows[rows[i]].Input - a.problem.Rows[rows[j]].Input })
-	for _, i := range locals {
-		add(i, a.factors.none(a.problem))
-	}
-	for i := range rows {
-		if !isLocal[i] {
-			add(i, factors[i])
-		}
+	for j, factors := range a.factors.localsFirst(a.problem, rows, a.keys) {
+		a.addRow(j, math.Copysign(1, a.point.Multipliers[j]), factors)
 	}
 	a.extendWatch(0, 0)
 }

@@ -155,7 +155,7 @@ func (a *auction) rekey(g, key int, riseMW float64) {
 func (s *ShiftFactors) lessKeys(m *market.Problem, rows, keys []int) [][]float64 {
 	all, keyed := slices.Clone(rows), []int(nil)
 	for i, j := range rows {
-		if g := groupOf(m, j); g >= 0 && keys[g] != noKey {
+		if g := groupOf(m, j); g >= 0 && keys != nil && keys[g] != noKey {
 			all, keyed = append(all, keys[g]), append(keyed, i)
 		}
 	}

@@ -60,8 +60,8 @@ func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftF
 	m.Meter.Add(int64(len(rows))*int64(count), offerNs)
 
 	var described []activeRow
-	for r, byBus := range factors.of(m, rows) {
-		described = append(described, newActiveRow(m, rows[r], nil, byBus))
+	for j, byBus := range factors.localsFirst(m, rows, nil) {
+		described = append(described, newActiveRow(m, j, nil, byBus))
 	}
 	movedMW := effectsOn(m, described, offers, roomsMW)
 	for r, row := range described {

@@ -9,6 +9,9 @@ import (
 // panelRows is how many rows are finished together. The later ones then take them in by products of matrices.
 const panelRows = 2 * dense.CombineWidth
 
+// panelDepth is how much of a panel and a strip stays in the first cache.
+const panelDepth = 64
+
 // orthonormalise is the modified method of Gram and Schmidt. A product of the rows with one another would lose half of their digits.
 // It turns the rows into a basis, and returns the triangle by which that gives them back. If the earlier rows leave no more
 // of a row than its least, it depends on them. It then becomes zero, and its pivot infinite.
@@ -101,21 +104,11 @@ func (s strip) read(rows [][]float64) {
 	}
 }
 
-// products sets a square to those of each of its rows with each of another strip's.
-func (s strip) products(square []float64, other strip) {
-	const depth = 64 // so much of both stays in the first cache
-	clear(square)
-	for n := 0; n < s.length; n += depth {
-		for r := 0; r < panelRows; r += dense.TileRows {
-			dense.AddProducts(dense.Matrix{Cells: square[r*panelRows:], Stride: panelRows}, s.From(n, r), other.From(n, 0), min(depth, s.length-n), panelRows)
-		}
-	}
-}
-
 // A panel has some finished rows, both ways round.
 type panel struct {
 	rows     dense.Matrix
 	columns  strip
+	used     []int                          // where each run of panelDepth starts that is not all zeros
 	overlaps [panelRows * panelRows]float64 // their products with one another, which rounding keeps from zero
 }
 
@@ -126,14 +119,31 @@ func (p *panel) lay(rows [][]float64, into strip) {
 	for r, row := range rows {
 		copy(p.rows.Row(r, 0, len(row)), row)
 	}
-	into.products(p.overlaps[:], into)
+	p.used = p.used[:0]
+	for n := 0; n < into.length; n += panelDepth {
+		if !dense.AllWithin(0, into.Cells[n*panelRows:min(n+panelDepth, into.length)*panelRows]) {
+			p.used = append(p.used, n)
+		}
+	}
+	p.products(p.overlaps[:], into)
+}
+
+// products sets a square to those of each of its rows with each of a strip's.
+func (p *panel) products(square []float64, s strip) {
+	clear(square)
+	for _, n := range p.used {
+		for r := 0; r < panelRows; r += dense.TileRows {
+			sum := dense.Matrix{Cells: square[r*panelRows:], Stride: panelRows}
+			dense.AddProducts(sum, p.columns.From(n, r), s.From(n, 0), min(panelDepth, s.length-n), panelRows)
+		}
+	}
 }
 
 // takeOut removes the panel from a strip's rows, and writes how much of it each had into the triangle, from a column on.
 // The overlaps make those amounts what they would be if the panel's rows were removed one by one (Björck, 1994).
 func (p *panel) takeOut(s strip, lower [][]float64, first int) {
 	var cells [panelRows * panelRows]float64
-	p.columns.products(cells[:], s)
+	p.products(cells[:], s)
 	less := dense.Matrix{Cells: cells[:], Stride: panelRows}
 	for r := range panelRows {
 		along := less.Row(r, 0, panelRows)
@@ -145,7 +155,9 @@ func (p *panel) takeOut(s strip, lower [][]float64, first int) {
 			along[k] = -along[k]
 		}
 	}
-	for n := 0; n < s.length; n += dense.TileRows {
-		dense.AddProducts(s.From(n, 0), p.rows.From(0, n), less, panelRows, panelRows)
+	for _, from := range p.used {
+		for n := from; n < min(from+panelDepth, s.length); n += dense.TileRows {
+			dense.AddProducts(s.From(n, 0), p.rows.From(0, n), less, panelRows, panelRows)
+		}
 	}
 }

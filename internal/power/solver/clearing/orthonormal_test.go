@@ -10,7 +10,12 @@ import (
 )
 
 // Slopes span many decades, and limits have twins. Products of matrices that ignored a panel's overlaps would miss those twins.
-func TestRowsAreGivenBackByTheirBasisAndTwinsAreFound(t *testing.T) {
+func TestRowsAreGivenBackByTheirBasisAndTwinsAreFound(t *testing.T) { checkBasis(t, 0) }
+
+func TestAPanelsRunsOfZerosChangeNothing(t *testing.T) { checkBasis(t, panelRows+3) }
+
+// checkBasis gives so many of the first rows a long run of zeros.
+func checkBasis(t *testing.T, sparseRows int) {
 	const count, length = 3*panelRows + 5, 203
 	random := rand.New(rand.NewPCG(1, 1))
 	isTwin := func(r int) bool { return r >= 40 && r%20 == 0 }
@@ -20,6 +25,9 @@ func TestRowsAreGivenBackByTheirBasisAndTwinsAreFound(t *testing.T) {
 		row := make([]float64, length)
 		for n := range row {
 			row[n] = random.NormFloat64() * math.Pow(10, -float64(min(n, 8)))
+		}
+		if r < sparseRows {
+			clear(row[panelDepth-3 : 2*panelDepth+3])
 		}
 		if isTwin(r) {
 			row = slices.Clone(rows[r-13])

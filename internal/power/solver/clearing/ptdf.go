@@ -1,6 +1,7 @@
 package clearing
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -82,6 +83,38 @@ func (s *ShiftFactors) none(m *market.Problem) []float64 {
 		s.zeros = make([]float64, len(m.Island))
 	}
 	return s.zeros
+}
+
+// localsFirst yields some rows with their values, each less its group's key. keys may be nil.
+//
+// A third of the limits that bind feed a dead end, at least once their outage has happened. Nothing outside its region moves such a
+// row, but for rounding. Those rows go first, by region and without that rounding. Most of their products are then zeros, and are skipped.
+// Rooms, which have no values either, stay before them.
+func (s *ShiftFactors) localsFirst(m *market.Problem, rows, keys []int) iter.Seq2[int, []float64] {
+	const rounding = 1e-13
+	values, none := s.lessKeys(m, rows, keys), s.none(m)
+	type ranked struct{ at, rank int }
+	order := make([]ranked, len(rows))
+	dense.InRuns(len(rows), 1+len(m.Island)/8, func(from, to int) {
+		for i := from; i < to; i++ {
+			switch {
+			case m.IsRoom(rows[i]):
+				order[i] = ranked{i, -1}
+			case dense.AllWithin(rounding, values[i]):
+				order[i], values[i] = ranked{i, max(0, m.Rows[rows[i]].Input)}, none
+			default:
+				order[i] = ranked{i, len(m.In)}
+			}
+		}
+	})
+	slices.SortStableFunc(order, func(x, y ranked) int { return x.rank - y.rank })
+	return func(yield func(int, []float64) bool) {
+		for _, r := range order {
+			if !yield(rows[r.at], values[r.at]) {
+				return
+			}
+		}
+	}
 }
 
 // An unsolved row has zeros for its values.

@@ -38,9 +38,9 @@ func (a *auction) approach(limit int64) {
 // littleIsNew reports whether so few limits and wanted offers have come since the last round that steps for them cost less than a barrier.
 // Flat offers may put thousands of MW out of place, but those are soon back.
 func (a *auction) littleIsNew() bool {
-	const stepsPerOffer, stepsPerRow = 6, 2
+	const stepsPerOffer = 6
 	wanted, known := a.newlyWanted()
-	steps := stepsPerOffer*wanted + stepsPerRow*max(0, len(a.problem.Rows)-a.factors.last.rows)
+	steps := stepsPerOffer*wanted + max(0, len(a.problem.Rows)-a.factors.last.rows)
 	return known && !a.problem.Wide && int64(steps)*a.stepWork() < a.detourWork()
 }
 
