@@ -14,8 +14,13 @@ import (
 //
 // A sketch has reserves, shortages and surpluses only as aggregates, and so shows no generator's rooms.
 
-// A curve is halved so many times at most, so that its detail cannot make a sketch large.
-const mostHalvings = 3
+const (
+	// A curve is halved so many times at most, so that its detail cannot make a sketch large.
+	mostHalvings = 3
+	// A sketch shows the cell of every generator, so its cells are wider than an aggregate's. With
+	// wider ones still, the first exact bids would start from prices so far out that they showed more offers.
+	strokeBlur = 2 * interior.WidestBlur
+)
 
 // A stroke is a straight line that stands for some pieces of one generator's curve.
 type stroke struct {
@@ -52,12 +57,12 @@ func trace(pieces []interior.Unit, halvings int) []interior.Unit {
 	if !line.Movable() {
 		return nil
 	}
-	low := cellAt(first, first.MinMW) - interior.WidestBlur/2
-	high := max(cellAt(last, last.MaxMW)+interior.WidestBlur/2, low+interior.WidestBlur)
+	low := cellAt(first, first.MinMW) - strokeBlur/2
+	high := max(cellAt(last, last.MaxMW)+strokeBlur/2, low+strokeBlur)
 	line.Rise = min((high-low)/(line.MaxMW-line.MinMW), model.MaxPrice/2)
 	line.C1 = low - line.Rise*line.MinMW
 
-	corner, worst := 0, 1.5*interior.WidestBlur // the cells alone can put a line that far off
+	corner, worst := 0, 1.5*strokeBlur // the cells alone can put a line that far off
 	for k := 1; k < len(pieces); k++ {
 		mw := pieces[k].MinMW
 		if off := max(line.Offer(mw)-cellAt(&pieces[k-1], mw), cellAt(&pieces[k], mw)-line.Offer(mw)); off > worst {
@@ -78,7 +83,7 @@ func cellAt(u *interior.Unit, mw float64) float64 {
 		free.C1, free.Rise = 0, 0
 		u = &free
 	}
-	return u.Blurred(interior.WidestBlur).C1 + interior.WidestBlur*math.Round(u.Rise*mw/interior.WidestBlur)
+	return u.Blurred(strokeBlur).C1 + strokeBlur*math.Round(u.Rise*mw/strokeBlur)
 }
 
 // takenOfPieces turns what a slice takes of a sketch's strokes into what that takes of each unit.
