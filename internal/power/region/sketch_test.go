@@ -7,7 +7,6 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -26,8 +25,8 @@ func openCold(t *testing.T, method model.Method, g grid.Gen) *model.Report {
 
 func TestASketchTellsNoMoreOfAnOfferThanItsCell(t *testing.T) {
 	seen := map[string]bool{}
-	for cents := range 300 {
-		report := openCold(t, relative, grid.Gen{MaxMW: 100, C1: 20 + float64(cents)/100, C2: 0.01 + float64(cents)*1e-6})
+	for cents := range 600 {
+		report := openCold(t, relative, grid.Gen{MaxMW: 100, C1: 20 + float64(cents)/100, C2: 0.01 + float64(cents)*5e-7})
 		if !model.Sketches(report) {
 			t.Fatal("a cold start does not open with a sketch")
 		}
@@ -57,7 +56,7 @@ func TestASketchFollowsACurveWithAFewStrokes(t *testing.T) {
 		}
 		first, last := strokes[0], strokes[len(strokes)-1]
 		off := max(math.Abs(first.Price+first.Rise*first.LowMW-c.price(0)), math.Abs(last.Price+last.Rise*last.HighMW-c.price(31)))
-		if len(strokes) > c.strokes || c.strokes <= 2 && len(strokes) < c.strokes || rangeMW != g.MaxMW || off > interior.WidestBlur {
+		if len(strokes) > c.strokes || c.strokes <= 2 && len(strokes) < c.strokes || rangeMW != g.MaxMW || off > strokeBlur {
 			t.Errorf("%s has %d strokes of %g MW, whose ends are $%g off", name, len(strokes), rangeMW, off)
 		}
 	}
