@@ -16,6 +16,7 @@ type worst struct {
 	floorMW float64     // a smaller flow is of no interest
 	list    []candidate // descending by needMW
 	fullMW  float64     // the needMW of a pair that is exactly full
+	once    bool        // the search is a central solve's, which has no use for the next interval's twins
 }
 
 // redrawnMW is the most by which one relaxation can gain on another from one interval to the next: see model.Sum.RelaxationMW.
@@ -43,6 +44,7 @@ type Search struct {
 // It begins far above the usual number, or a region whose every line is full would bring more than the central solve has time for.
 func (w *worst) after(s Search, region int) *worst {
 	held := s.Held[w.line]
+	w.once = s.Held != nil
 	w.most = max(newPerLine, held-2*PairsPerLine)
 	if s.Ahead[region] {
 		w.floorMW = -1
@@ -74,7 +76,7 @@ func (w *worst) note(outage int, factor, flowMW float64) {
 			kept, lastMW, unlike = append(kept, c), c.flowMW, unlike+1
 		} else if within(CloseMW, c.needMW-w.fullMW) {
 			kept = append(kept, c)
-		} else if rivals < usualPerLine/2 && kept[0].needMW-c.needMW < redrawnMW {
+		} else if rivals < usualPerLine/2 && !w.once && kept[0].needMW-c.needMW < redrawnMW {
 			kept, rivals = append(kept, c), rivals+1
 		}
 	}
