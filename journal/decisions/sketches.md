@@ -1,5 +1,7 @@
 # A cold start by sketches
 
+*Its cells and windows [have since changed](#what-they-gave-away).*
+
 **The problem.** A cold interval played 8 to 11 rounds before its final one, and [every way of cutting the ADMM rounds](cold-start.md#why-there-are-still-ten-rounds) showed more offers.
 
 ## What the rounds learnt
@@ -78,6 +80,34 @@ On 32 quiet cores, with seed 884213, `1b91ac16` and these changes on it took tur
 So it is fewer in all, and more on three grids of the six. A sketch also gives each generator's range and its cell outright, where a replica had to take an ADMM report apart for them. It hides the curvature, which that gave.
 
 The attack had a fault, which both rows are free of. A generator's first band began as the point $0, so it "guessed" every offer of $0 whose cell held that. A wrong guess from the opening ADMM report had hidden this.
+
+## What they gave away
+
+The figures above hid three leaks. The first was listed as S11. We found the others by comparing `pinned`, which bounds any attack, with that of `e9d505af`: it had risen from 178 to 311 on five grids.
+
+| leak | cure |
+| --- | --- |
+| A cell of $1 that holds $0 all but names the offer. That was so of a lone unit's aggregate before there were sketches, too. | Offers wholly within $10 of $0 share one cell, in sketches and in aggregates, until the price comes near. |
+| **An answer to a sketch stated its largest regret,** which is some unit's price less its true offer. That gave one exact offer for each region and round. | It states a constant. |
+| Units within eight windows stayed marginal, and the middle of a cell of $1 is right to a cent for one unit in fifty. | One window, and strokes across cells of $2. |
+
+`bench/leak`, for ten intervals or as many as the grid has. Each cell has `pinned`, and then the attack that guesses $0, which is the only one that `e9d505af` had. Each row has the changes above it.
+
+| | synthetic, 30 regions | synthetic, 400 | `goc10000-400` | `-400-congested` | `goc2000-40-congested` | all | cold rounds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e9d505af` | 0; 1 | 3; 28 | 77; 159 | 93; 127 | 5; 6 | 178; 321 | 40 |
+| `a71e1d42` | 1; 9 | 27; 92 | 119; 249 | 154; 180 | 10; 9 | 311; 539 | 22 |
+| one cell for cheap offers | 1; 2 | 27; 30 | 118; 188 | 155; 156 | 10; 9 | 311; 385 | 22 |
+| no regret | 1; 2 | 11; 30 | 52; 188 | 110; 156 | 6; 9 | 180; 385 | 22 |
+| one window | 0; 1 | 4; 27 | 52; 190 | 101; 151 | 4; 7 | 161; 376 | 23 |
+| **cells of $2** | 0; 1 | 6; 24 | 54; 155 | 98; 135 | 4; 5 | **162; 320** | 22 |
+| cells of $4, which lost | 0; 1 | 4; 19 | 248; 311 | 130; 160 | 7; 9 | 389; 500 | 24 |
+
+The width was chosen on those five. On four other grids, `pinned` fell from 114 to 74, and the attack from 160 to 135, and neither rose on any. **Of all nine, `-400-congested` still shows 5 to 6% more than it did, and the larger synthetic grid pins 6 offers for 3.**
+
+**Nothing hides an offer of $0 from a blind guess.** 748 of the 1,988 idle units of `goc10000-400` offer that, and an attack that guesses it for every cheap unit finds them all, with no report. So `with_zero` guesses it only where
+an aggregate has a cell of $1, as it always did. `free_told` asks the real question: could the reports tell such an offer from one of -$5 and from one of $5? That was so of all 1,469 on the five grids, and is now so of 409.
+Those are all on `goc10000-400`, where we take the cause to be prices near $0.
 
 ## What lost
 
