@@ -59,6 +59,10 @@ func TestAStockTakesNothingThatItsDispatchDoesNotCommitTo(t *testing.T) {
 		"no such list":        func(b **Brief, leftOut []Omission) { (*b).Excerpts[0].Index, leftOut[0].Entries = 4, 0 },
 		"more than is held":   func(_ **Brief, leftOut []Omission) { leftOut[0].Entries = 6 },
 		"fewer than are sent": func(b **Brief, leftOut []Omission) { (*b).Excerpts[0].Outages, leftOut[0].Sent = nil, Bitmap{1} },
+		"more than is held, of an empty start": func(b **Brief, leftOut []Omission) {
+			e := &(*b).Excerpts[0]
+			e.Outages, e.Rest, leftOut[0].Entries = nil, brief(5).Excerpts[0].hash(), 6
+		},
 		"one list twice": func(b **Brief, leftOut []Omission) {
 			(*b).Excerpts[0].Outages, (*b).Excerpts[0].Rest = nil, brief(5).Excerpts[0].Rest
 			(*b).Excerpts[1], leftOut[1] = (*b).Excerpts[0], leftOut[0]

@@ -229,3 +229,18 @@ func TestNoAuditReplyOvertakesOneThatIsPutOff(t *testing.T) {
 		t.Error("the second request does not wait")
 	}
 }
+
+func TestOnlyASealLimitsHowLongASecondCopyWaits(t *testing.T) {
+	b, q, _ := auditing(t)
+	e := b.auditServer.exhibits[0]
+	putsOff := func(region int) bool {
+		return b.auditServer.putsOff(region, e, &auditRequest{AuditRequest: q, askedAt: b.clock.Running, bytes: 1000})
+	}
+	if !putsOff(1) || putsOff(99) {
+		t.Error("it should wait for a member, and not for an agent that has been removed")
+	}
+	e.AuditTime, q.Saved = 0, true
+	if !putsOff(1) {
+		t.Error("a dispatch that is in force limits the wait")
+	}
+}

@@ -134,3 +134,9 @@ func TestAStandInThatAnAmendmentHasReplacedIsNotShownEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStandInCountsAsShownBeforeTheFirstDispatch(t *testing.T) {
+	if ready(t).absence.isShown(3) {
+		t.Error("it would be shown on one replica's word")
+	}
+}
