@@ -85,7 +85,7 @@ func checkBids(p *pool.Pool, verdicts []*verdict) {
 }
 
 // checkBid holds an export to the figures of each run that must rest on it. So it catches a region that kept its commitment
-// in a rerun, and signed the load or the cost of other inputs.
+// in a rerun, and signed the load, the cost or the set points of other inputs.
 func (v *verdict) checkBid(p *pool.Pool, verdicts []*verdict) error {
 	b := v.bid
 	first, err := dispatchAmong(verdicts, b.Interval)
@@ -115,7 +115,7 @@ func (v *verdict) checkBid(p *pool.Pool, verdicts []*verdict) error {
 	}
 	for _, other := range resting {
 		final, _ := other.revision.InPlaceOf(first.Digest()) // it is bound to that
-		if broken := b.Check(p, final); broken != nil {
+		if broken := b.CheckRerun(p, first, final); broken != nil {
 			err = errors.Join(err, fmt.Errorf("in the rerun of %s, %w", other.File, broken))
 		}
 		v.say("  %s rests on it", other.File)

@@ -27,7 +27,12 @@ const proposer, overstated = 1, 1.25
 
 // rerunPool has ramps, N-1 security and a switching. wrong is the interval with the false load, or 0.
 func rerunPool(t *testing.T, wrong int, changes ...func(*pool.Settings)) *testPool {
-	w := must(synth.Generate(synth.Options{Buses: 80, Regions: testRegions, Intervals: 8, Seed: 1, Market: true, Switchings: 1}))
+	return rerunPoolOn(t, synth.Options{Buses: 80, Seed: 1}, wrong, changes...)
+}
+
+func rerunPoolOn(t *testing.T, o synth.Options, wrong int, changes ...func(*pool.Settings)) *testPool {
+	o.Regions, o.Intervals, o.Market, o.Switchings = testRegions, 8, true, 1
+	w := must(synth.Generate(o))
 	settings := pool.Settings{StartMs: time.Now().Add(3 * time.Second).UnixMilli(), PeriodMs: 20_000, DeadlineMs: 12_000, MaxAbsent: 1, Market: w.Market}
 	for _, change := range changes {
 		change(&settings)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -62,8 +63,8 @@ type revised struct {
 	entries []Entry
 }
 
-// revision reads that of the dispatch which is in force after an outcome, if it has one.
-func (r reader) revision(ctx context.Context, o *signed.Outcome) (*revised, error) {
+// revision reads that of the dispatch which is in force after an outcome, if it has one. first are that dispatch's entries.
+func (r reader) revision(ctx context.Context, o *signed.Outcome, first []Entry) (*revised, error) {
 	if r.Revision == nil {
 		return nil, nil
 	}
@@ -77,11 +78,27 @@ func (r reader) revision(ctx context.Context, o *signed.Outcome) (*revised, erro
 		return nil, err
 	}
 	entries, err := r.entries(ctx, r.viewOf(final))
+	if err == nil {
+		err = itemiseAlike(first, entries)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the revision of interval %d: %w", interval, err)
 	}
 	c := &v.Correction
 	return &revised{Applied{Interval: interval, Digest: v.Digest(), Region: c.Region, Reason: c.Reason}, entries}, nil
+}
+
+// itemiseAlike sees that both sides show a region's load by bus, or neither. Otherwise each bus's whole load would seem to be a difference.
+func itemiseAlike(first, final []Entry) error {
+	for i := range final {
+		if first[i].LacksBid {
+			final[i].Buses = nil
+		} else if final[i].LacksBid && first[i].Buses != nil {
+			return errors.New("the agent lacks the bid that it rests on, so its load cannot be shown by bus: " +
+				"if it is the region's own correction, put its file back in the folder corrections; or ask for --region in place of --agent")
+		}
+	}
+	return nil
 }
 
 // MakeRevised is Make with the source's revisions. It reads the ledger once.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -80,4 +81,23 @@ func TestNoRevisionOfAnotherHistoryIsSettledOn(t *testing.T) {
 	p.Save()
 	other.Save()
 	pooltest.WantError(t, pooltest.ErrorOf(MakeRevised(t.Context(), revisedBy(p, other.Revise(1)), 0, 1, 1)), "two histories")
+}
+
+func TestLoadIsShownByBusOnBothSidesOfARevisionOrOnNeither(t *testing.T) {
+	p := pooltest.NewSaved()
+	v := p.Revise(1)
+	knowing := func(known *signed.Outcome) (*Revised, error) {
+		src := revisedBy(p, v)
+		src.Bids = func(_ context.Context, part *dispatch.Part) ([]grid.Bus, error) {
+			if part.Commitment != known.Parts[0].Commitment {
+				return nil, nil
+			}
+			return p.Regions[0].Buses, nil
+		}
+		return MakeRevised(t.Context(), src, 1, 1, 1)
+	}
+	pooltest.WantError(t, pooltest.ErrorOf(knowing(&p.Record(1).Outcome)), "put its file back")
+	if s, err := knowing(&v.Outcome); err != nil || s.Regions[0].Itemised != 0 {
+		t.Errorf("without the first bid the statement is %+v, or %v", s, err)
+	}
 }

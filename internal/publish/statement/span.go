@@ -215,7 +215,7 @@ func (r reader) runs(ctx context.Context, from, to uint64) (runs []run, err erro
 			settled = inForce
 			entries, err = r.entries(ctx, v)
 			if err == nil {
-				final, err = r.revision(ctx, v.Outcome)
+				final, err = r.revision(ctx, v.Outcome, entries)
 			}
 			if err != nil {
 				return nil, err
