@@ -64,5 +64,5 @@ A rule that it never gains would need the figures that it has withheld. The oper
 ## What is left
 
 - R43, above. And once the replicas have dropped an interval's stand-ins, every region that bid has its veto again.
-- A region that bids again under its old commitment is caught only by an audit. With the same offers, no unit's output moves against its price, so the two dispatches alone could bound that. It was not built.
+- A region that bids again under its old commitment is caught only by an audit, and [not always by one of its own export](../reviews/attack-corrections.md#hindsight-and-one-export).
 - The simulator has no second runs. Faults in a rerun are played only by the tests of package `node`.
