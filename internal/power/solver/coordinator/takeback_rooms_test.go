@@ -13,11 +13,10 @@ import (
 )
 
 // threeFullRooms has generator 1 run at 50 MW, with 10 MW of regulation and 10 that spin. That fills its ramp for five minutes, its
-// ramp for ten and its capacity. Steep generator 2 sets a price of $41, which the take-back raises. Both products are short.
+// ramp for ten and its capacity. Steep generator 2 sets a price of $40, which the take-back raises. Both products are short.
 // Regulation pays so much more than the $30 that it displaces. The room for ten minutes may have any price from 0 to that margin.
-// The sketch prices generator 1 above its offer. So its bid starts from its maximum, and the auction ends with regulation exactly at its end.
 func threeFullRooms(margin float64) []*grid.Region {
-	data := sketch{regions: []int{1, 2}, loadsMW: []float64{0, 52}, gens: []grid.Gen{{Bus: 1, C1: 11}, {Bus: 2, C1: 21, C2: 5}},
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{0, 52}, gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 2, C1: 20, C2: 5}},
 		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
 	plant := data[0]
 	plant.Gens[0].MinMW, plant.Gens[0].MaxMW = 40, 60
@@ -50,12 +49,16 @@ func pricingRooms(share float64, followed *bool) ploy {
 		for j, sign := range map[int]float64{five: 1, ten: 1, capacity: -1} {
 			p.SetMultiplier(j, price(j).Plus(move.Times(sign)))
 		}
+		if len(rooms) > 0 && move.Coarse < 0 { // regulation then gains, so it must be at its end, and not short of that by rounding
+			p.TakenMW[regulation] = m.In[0].Bids().At(regulation).HighMW
+		}
 		*followed = try(clearing.Update(m, p))
 	}}
 }
 
+const regulation = 1 // its bid follows the output's
+
 func regulationMargin(m *market.Problem, p *market.Point) float64 {
-	const regulation = 1 // its bid follows the output's
 	bid := m.In[0].Bids().At(regulation)
 	return m.BidPrices(p, m.Net(p.Multipliers), 0)[regulation] - bid.Price - bid.Rise*p.TakenMW[regulation]
 }
@@ -72,7 +75,7 @@ func wantOneDispatchAtAnyRoomPrices(t *testing.T, margin float64) {
 		if n == 0 {
 			firstMW = mw
 		} else if math.Abs(mw-firstMW) > 1e-9 {
-			t.Errorf("the rooms' prices move an output from %.9f MW to %.9f", firstMW, mw)
+			t.Fatalf("the rooms' prices move an output from %.9f MW to %.9f", firstMW, mw)
 		}
 	}
 }
