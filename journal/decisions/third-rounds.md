@@ -41,7 +41,7 @@ On 32 quiet cores, with the new seed 357911, `53205290` took turns with all the 
 
 | option | result |
 | --- | --- |
-| A shortage's window of 60% | One third round fewer than the cure above, for 18,800 bids in the place of 7,000. |
+| A shortage's window of 60% | As few third rounds as the cure above, or one fewer, for 18,800 bids in the place of 7,000. |
 | Raising the pairs that have a price already to their cap too | 190 more bids, and no round fewer. |
 | The same twins in a central solve | Its counted time at 9,000 buses was 1.59 s against 1.42, which is more than the sum of the time limits allows. |
 
