@@ -73,6 +73,7 @@ paths:
 
         **After a start** a request waits, within the same 20 s, for the agent to read its inputs back and catch up. If an interval had opened before
         the start, an earlier run may have bid it. A change for it then gets 409 or 503, and a mere repeat waits for its outcome.
+        In a region with a standby, the same holds after a start or a takeover in the 5 s before the opening.
         A repeat for an interval that is over four intervals old gets 409.
 
         **If even the replicas have lost inputs,** the region sits out, `inputs.problem` says so, and `inputs.awaited` names the lists that it waits for.
