@@ -331,3 +331,4 @@ One traced drill of `1f6576cc`, on that seed's first interval, was refused too. 
 
 Copies were 89% of the 114 MB that the last leader sent, and one agent took in 27 MB of them. On other seeds the largest cold copy was 3.5 to 4.6 MB, and four fifths of such a copy were the terms of the huge region's lines, in its docket.
 We did not take this copy apart, nor find why the first leader seemed silent. So there are three things to cure: the size of a cold copy, a new leader's sending it all again, and that silence.
+[sides.md](sides.md) does that.

@@ -67,6 +67,16 @@ The replicas then sorted every threatened branch, and now keep only the worst 12
 
 A drill opens as soon as the replicas have studied, so most previews cross the lines during its first rounds. A real pool has minutes.
 
+### The cold interval, on five seeds
+
+With every change, at `1b7a2b0f` or `a182dbfe`, whose programs are the same, on a quiet machine of that kind. Only the first seed had been used. No answer was judged.
+
+| seed | 926417 | 926417 | 738251 | 209463 | 457902 | 861134 |
+| --- | --- | --- | --- | --- | --- | --- |
+| saved in, s | 28.1 | 24.1 | 18.8 | 19.2 | 20.2 | 13.8 |
+
+None had a central solve, a change of leader or an absent region, so R41 is closed. Three of the six miss the target of 20 s.
+
 ## What lost
 
 | option | why |
@@ -83,7 +93,8 @@ A drill opens as soon as the replicas have studied, so most previews cross the l
 
 ## What stands in the way
 
-- **Seed 926417 takes eight rounds, and its solves 14 of its 25 s.** At a deadline of 60 s the rounds end at 33. On 16 overloaded cores, at under half the speed, that interval took 41 and 52 s, and was twice refused, before the last change.
+- **Seed 926417 takes eight rounds, and its solves 14 of its 25 s.** At a deadline of 60 s the rounds end at 33. On 16 overloaded cores, at under half the speed, that interval took 41 and 52 s, and was refused in three runs, one with a central solve.
+  The one run with the last change was among those refused, and nobody disclosed anything in it.
   The default deadline of such a pool is three minutes.
 - A calm interval of that seed takes 7.7 s: solves 3.2, agents 1.3, the dispatch 0.85, the last copy 0.6 and reports 0.5.
 - The named contingencies are screened four times in it, at about 0.25 s each on 8 cores. The huge region's sweeps are half of each.

@@ -92,7 +92,7 @@ func (p *Patch) sifter(d dread, regionIndex int, k kind, margin float64) *sifter
 
 // clears reports whether an entry can overload none of the patch's branches. Its sides may be a liar's.
 func (s *sifter) clears(g Grade, sides Sides) bool {
-	if len(sides) == 0 || len(sides) != s.patch.skeleton.sidings[s.regionIndex].count || !ruledOut(g, s.others) {
+	if len(sides) != s.patch.skeleton.sidings[s.regionIndex].count || !ruledOut(g, s.others) {
 		return false
 	}
 	for at, p := range s.perils {
