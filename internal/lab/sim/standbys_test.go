@@ -179,13 +179,26 @@ func TestAFlappingLinkCausesOneMove(t *testing.T) {
 	})
 }
 
+var unfed = Harm{"loses its feed", func(w *world, n *node) func() {
+	n.unfed = true
+	undo := w.trouble(n)
+	return func() { n.unfed = false; undo() }
+}}
+
+func TestAFollowerTakesOverThoughMostReplicasClocksWereOnceAhead(t *testing.T) {
+	t.Parallel()
+	s, ahead := paired(1, 4), startsWithClockOff(time.Hour)
+	s.Desks, s.Owed, s.Intervals = false, false, 4
+	s.Faults = []Fault{
+		{At: Moment{Interval: 1, Message: "Decision"}, Whom: Replicas(2), For: 5 * time.Second, What: ahead},
+		{At: Moment{Interval: 2, Message: "Decision"}, Whom: Replicas(3), For: 5 * time.Second, What: ahead},
+		{At: Moment{Interval: 3, Message: "Decision"}, Whom: Agents(0), What: unfed},
+	}
+	play(t, s, coversAllWithin(5*time.Second), movesAtMost(1))
+}
+
 func TestASpeakerThatCannotBidPleads(t *testing.T) {
 	t.Parallel()
-	unfed := Harm{"loses its feed", func(w *world, n *node) func() {
-		n.unfed = true
-		undo := w.trouble(n)
-		return func() { n.unfed = false; undo() }
-	}}
 	// With a replica that hides the vaults, one broken link keeps every write from being confirmed.
 	halfCut := Harm{"loses one link", func(w *world, n *node) func() {
 		w.weather = append(w.weather, &weather{loss: 1, hits: func(from, to pool.Party) bool { return from == n.party && to == pool.Replica(2) }})

@@ -107,8 +107,14 @@ func (a *Agent) isFit() bool {
 }
 
 // clockIsBehind goes by a majority of the replicas, so no liar decides it. A message that is late only makes the gap seem smaller.
+// A replica whose own clock has been mended never takes its word back. So no time counts that is beyond the next interval's opening.
 func (a *Agent) clockIsBehind() bool {
-	return a.ReplicasTime().Sub(a.clock.Wall) >= limits.TimingOf(a.pool.Current()).Takeover()
+	roster := a.pool.Current()
+	if roster.Settings.OnDemand() {
+		return false
+	}
+	end := roster.Settings.Opening(a.inbox.number + 1)
+	return a.replicasTimeUpTo(end.UnixMilli()).Sub(a.clock.Wall) >= limits.TimingOf(roster).Takeover()
 }
 
 // followVault keeps a follower's disk level with the vault, when no round waits for it.

@@ -191,3 +191,14 @@ func TestAFollowerHeedsNoPleaWhileMostReplicasFindItsOwnClockBehind(t *testing.T
 		}
 	}
 }
+
+func TestAFollowerHeedsAPleaThoughReplicasOnceToldItOfAFarFuture(t *testing.T) {
+	for _, second := range []time.Duration{time.Hour, time.Minute} {
+		b, claim := following(t)
+		b.send(1, &message.StatusToAgent{ClockMs: b.now.Add(time.Hour).UnixMilli()})
+		b.send(2, &message.StatusToAgent{ClockMs: b.now.Add(second).UnixMilli()})
+		if !b.claims(3, b.pleas(claim)(7, 1, b.self)) {
+			t.Errorf("it does not claim once a second replica is %v ahead", second)
+		}
+	}
+}
