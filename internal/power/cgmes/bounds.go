@@ -6,6 +6,8 @@ const (
 	maxXMLBytes  = 4 << 30 // of all files together, unpacked
 	maxNesting   = 8       // of folders
 	maxZipLevels = 3       // a zip in a zip in a zip
+	// maxDirectoryBytes bounds one zip's list of entries. It leaves 800 bytes for each of maxEntries.
+	maxDirectoryBytes = 8 << 20
 	// maxInnerZipBytes bounds the zips that are inside others, together. A zip is read from its end, so those are held in memory.
 	maxInnerZipBytes = 256 << 20
 	// The files of a zip may unpack to freeUnpackedBytes, and beyond that to maxPacking times the size of the outermost zips.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,9 +134,28 @@ func (l *listing) addXML(s source, size uint64) error {
 	return nil
 }
 
+// A rationed reader stops after so many bytes. Package zip reads a whole directory before its entries can be counted.
+type rationed struct {
+	io.ReaderAt
+	left int64
+}
+
+func (r *rationed) ReadAt(p []byte, offset int64) (int, error) {
+	r.left -= int64(len(p))
+	if r.left < 0 {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return r.ReaderAt.ReadAt(p, offset)
+}
+
 // addZip may trust the sizes in the directory, since package zip stops at an entry that outgrows its own.
 func (l *listing) addZip(name string, data io.ReaderAt, size int64, level int) error {
-	archive, err := zip.NewReader(data, size)
+	ration := &rationed{data, maxDirectoryBytes}
+	archive, err := zip.NewReader(ration, size)
+	if ration.left < 0 {
+		return fmt.Errorf("%s: a zip's list of entries may have %d MiB", name, maxDirectoryBytes>>20)
+	}
+	ration.left = math.MaxInt64
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) { // no entry's name is ever used as a path
 		return fmt.Errorf("%s is not a whole zip: %w", name, err)
 	}
@@ -143,7 +163,12 @@ func (l *listing) addZip(name string, data io.ReaderAt, size int64, level int) e
 		return err
 	}
 	slices.SortStableFunc(archive.File, func(a, b *zip.File) int { return strings.Compare(a.Name, b.Name) })
+	room := uint64(size)
 	for _, entry := range archive.File {
+		if entry.CompressedSize64 > room { // the same bytes would be unpacked again and again
+			return fmt.Errorf("%s is not a whole zip: its entries overlap, or go past its end", name)
+		}
+		room -= entry.CompressedSize64
 		if isLitter(entry.Name) {
 			continue
 		}

@@ -3,6 +3,7 @@ package cgmes_test
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -85,6 +86,7 @@ func TestFilesAsPeopleSaveThemGiveTheCleanResult(t *testing.T) {
 		})
 	}
 	readFiles(t, cgmes.Options{}, add("manifest.xml", "<list/>")(saved())).remarks("passed over")
+	readFiles(t, cgmes.Options{}, add("people.rdf", "<rdf:RDF><foaf:Person/></rdf:RDF>")(saved())).remarks("passed over")
 	clean.branch("köln & bonn")
 }
 
@@ -123,6 +125,7 @@ func TestFilesThatAreWrongOrMissingAreNamed(t *testing.T) {
 		"a false encoding":    {replace(eq, "UTF-8", "utf-16"), `declares the encoding "UTF-16"`},
 		"a yes":               {replace(ssh, ">true<", ">yes<"), `"yes", but must be true or false`},
 		"CIM 14":              {replace(eq, "2013/CIM-schema-cim16", "2009/CIM-schema-cim14"), "its version of CIM is .*cim14"},
+		"CIM 14 on an object": {add("old.xml", `<rdf:RDF><cim:Bay xmlns:cim="CIM-schema-cim14#" rdf:ID="_a"/></rdf:RDF>`), "its version of CIM is .*cim14"},
 		"differences":         {inEQ(`<dm:DifferenceModel rdf:about="urn:uuid:d"/>`), "export the full model"},
 		"nested objects":      {inEQ(`<cim:Bay rdf:ID="_a"><cim:Bay.x><cim:Breaker rdf:ID="_b"/></cim:Bay.x></cim:Bay>`), "inside another"},
 		"entities":            {replace(eq, "<rdf:RDF", `<!DOCTYPE a [<!ENTITY b "c">]><rdf:RDF`), "defines entities"},
@@ -139,6 +142,8 @@ func TestFilesThatAreWrongOrMissingAreNamed(t *testing.T) {
 		"a bomb":        {add("bomb.zip", claiming(zip.FileHeader{UncompressedSize64: 1 << 30}, 1)), "may unpack to 200 times its size"},
 		"a lying size":  {add("bomb.zip", claiming(zip.FileHeader{UncompressedSize64: 1}, 1)), "bomb.zip/0.xml: zip: not a valid zip file"},
 		"many entries":  {add("many.zip", claiming(zip.FileHeader{}, 10_001)), "may have 10000 entries"},
+		"a long list":   {add("long.zip", claiming(zip.FileHeader{Comment: strings.Repeat("c", 60_000)}, 150)), "list of entries may have 8 MiB"},
+		"shared bytes":  {add("twice.zip", overlapping()), "twice.zip is not a whole zip: its entries overlap"},
 		"a password":    {add("secret.zip", claiming(zip.FileHeader{Flags: 1}, 1)), "has a password"},
 		"Deflate64":     {add("big.zip", claiming(zip.FileHeader{Method: 9}, 1)), "only Deflate is read"},
 	} {
@@ -149,6 +154,15 @@ func TestFilesThatAreWrongOrMissingAreNamed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// overlapping returns a zip of two entries, each of which claims two thirds of its bytes.
+func overlapping() string {
+	packed := []byte(claiming(zip.FileHeader{}, 2))
+	for _, entry := range bytes.Split(packed, []byte("PK\x01\x02"))[1:] {
+		binary.LittleEndian.PutUint32(entry[16:], uint32(len(packed)*2/3))
+	}
+	return string(packed)
 }
 
 // claiming returns a zip whose entries have four bytes each, whatever their header says.

@@ -2,11 +2,13 @@ package cgmes
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +45,7 @@ type parser struct {
 	*xml.Decoder
 	open    []string // the names of the elements that it is in
 	ended   bool     // the root has been closed
+	foreign bool     // no element of the first piece has yet declared CIM's namespace
 	records []record
 	field   *field // whose text is being read
 	content []byte
@@ -52,6 +55,7 @@ type parser struct {
 func (pc piece) parse() ([]record, error) {
 	p := parser{piece: pc, Decoder: xml.NewDecoder(bytes.NewReader(pc.text))}
 	p.CharsetReader = func(_ string, decoded io.Reader) (io.Reader, error) { return decoded, nil } // see asUTF8
+	p.foreign = p.first
 	if !p.first {
 		p.open = []string{"RDF"}
 	}
@@ -59,7 +63,9 @@ func (pc piece) parse() ([]record, error) {
 		token, err := p.RawToken()
 		if err == io.EOF {
 			err = p.checkEnd()
-			if err == nil {
+			if err == nil && p.foreign {
+				err = errNotRDF
+			} else if err == nil {
 				return p.records, nil
 			}
 		} else if err == nil {
@@ -130,11 +136,23 @@ func attribute(e xml.StartElement, names ...string) string {
 	return ""
 }
 
-// identifier is the same for "_x", "#_x" and "urn:uuid:x".
+func fragment(uri string) string { return strings.TrimSpace(uri[strings.LastIndexByte(uri, '#')+1:]) }
+
+// identifier is the same for "_x", "#_x" and "urn:uuid:x", and for a UUID in capitals. In any other, capitals count.
 func identifier(uri string) string {
-	id := strings.TrimSpace(uri[strings.LastIndexByte(uri, '#')+1:])
-	return strings.TrimPrefix(strings.TrimPrefix(id, "urn:uuid:"), "_")
+	const urn = "urn:uuid:"
+	id := fragment(uri)
+	if len(id) > len(urn) && strings.EqualFold(id[:len(urn)], urn) {
+		id = id[len(urn):]
+	}
+	id = strings.TrimPrefix(id, "_")
+	if lower := strings.ToLower(id); lower != id && uuid.MatchString(lower) {
+		return lower
+	}
+	return id
 }
+
+var uuid = regexp.MustCompile(`^[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}$`)
 
 func (p *parser) start(e xml.StartElement) error {
 	p.open = append(p.open, e.Name.Local)
@@ -143,12 +161,16 @@ func (p *parser) start(e xml.StartElement) error {
 		return errors.New("the file goes on after the end of its rdf:RDF")
 	case depth > maxDepth:
 		return fmt.Errorf("elements may be nested %d deep", maxDepth)
+	case depth == inRoot && e.Name.Local != "RDF":
+		return errNotRDF
 	case depth == inRoot:
-		return checkRoot(e)
+		return p.checkVersion(e)
 	case depth == inObject:
 		return p.startObject(e)
 	case attribute(e, "ID", "about") != "":
 		return errors.New("one object is inside another, which CGMES does not allow")
+	case depth == inProperty && e.Name.Local == "type" && p.records[len(p.records)-1].class == "Description":
+		return p.records[len(p.records)-1].setClass(cmp.Or(fragment(attribute(e, "resource")), "Description"))
 	case depth == inProperty:
 		if property, counts := properties[e.Name.Local]; counts {
 			r := &p.records[len(p.records)-1]
@@ -159,15 +181,16 @@ func (p *parser) start(e xml.StartElement) error {
 	return nil
 }
 
-// checkRoot refuses the older versions of CIM. They have other classes for transformers and terminals, which would be passed over.
-func checkRoot(e xml.StartElement) error {
-	if e.Name.Local != "RDF" {
-		return errNotRDF
+// checkVersion refuses the older versions of CIM. They have other classes for transformers and terminals, which would be passed over.
+// The namespace may be declared on the root, or on each object.
+func (p *parser) checkVersion(e xml.StartElement) (other error) {
+	if !p.foreign {
+		return nil
 	}
-	other := errNotRDF
 	for _, a := range e.Attr {
 		switch space := a.Value; {
 		case strings.HasSuffix(space, "/CIM-schema-cim16#"), strings.HasSuffix(space, "/CIM100#"), strings.HasSuffix(space, "cim.ucaiug.io/ns#"):
+			p.foreign = false
 			return nil
 		case a.Name.Local == "cim" || strings.Contains(space, "CIM-schema-cim"):
 			other = fmt.Errorf("its version of CIM is %.100q, and only CGMES 2.4.15 (cim16) and 3.0 (CIM100) are read", space)
@@ -177,16 +200,38 @@ func checkRoot(e xml.StartElement) error {
 }
 
 func (p *parser) startObject(e xml.StartElement) error {
-	r := record{class: e.Name.Local, id: identifier(attribute(e, "ID", "about")), line: p.lineNow()}
-	switch {
-	case r.class == "DifferenceModel":
-		return errors.New("the file is a DifferenceModel, which has only changes: export the full model")
+	r := record{id: identifier(attribute(e, "ID", "about")), line: p.lineNow()}
+	switch err := cmp.Or(p.checkVersion(e), r.setClass(e.Name.Local)); {
+	case err != nil:
+		return err
+	case p.foreign && !isHeader(r.class):
+		return errNotRDF
 	case r.id == "" && !isHeader(r.class):
 		return fmt.Errorf("this %.100s has no rdf:ID or rdf:about", r.class)
-	case max(len(r.id), len(r.class)) > maxTextBytes:
-		return fmt.Errorf("an identifier may have %d bytes", maxTextBytes)
+	}
+	for _, a := range e.Attr { // RDF lets a property be written so too
+		if property, counts := properties[a.Name.Local]; counts {
+			f := field{property: property, line: r.line}
+			if given, err := f.set(bytes.TrimSpace([]byte(a.Value))); err != nil {
+				return err
+			} else if given {
+				r.fields = append(r.fields, f)
+			}
+		}
 	}
 	p.records = append(p.records, r)
+	return nil
+}
+
+// setClass takes the name of the object's element, or else the rdf:type of an rdf:Description.
+func (r *record) setClass(class string) error {
+	r.class = class
+	switch {
+	case class == "DifferenceModel":
+		return errors.New("the file is a DifferenceModel, which has only changes: export the full model")
+	case max(len(r.id), len(class)) > maxTextBytes:
+		return fmt.Errorf("an identifier may have %d bytes", maxTextBytes)
+	}
 	return nil
 }
 

@@ -86,23 +86,28 @@ func (c *cutter) next() (piece, error) {
 	return p, nil
 }
 
-var objectStart = regexp.MustCompile(`^<[^<>!?/]*\s[\w.-]+:(ID|about)\s*=`)
+var objectStart = regexp.MustCompile(`^<[^<>?/][^<>]*\s([\w.-]+:)?(ID|about)\s*=`)
 
-// lastObject returns where the last object that is not commented out starts, or -1. Should it ever be misled,
+// lastObject returns where the last object starts that is in no comment or CDATA, or -1. Should it ever be misled,
 // the piece before ends in the middle of something, which is an error and never another model.
 func lastObject(text []byte) int {
-	for {
-		at := bytes.LastIndexByte(text, '<')
-		for at >= 0 && !objectStart.Match(text[at:]) {
-			at = bytes.LastIndexByte(text[:at], '<')
+	last := -1
+	for rest := text; len(rest) > 0; {
+		markup, literal, _ := bytes.Cut(rest, []byte("<!"))
+		at := bytes.LastIndexByte(markup, '<')
+		for at >= 0 && !objectStart.Match(markup[at:]) {
+			at = bytes.LastIndexByte(markup[:at], '<')
 		}
-		if at < 0 {
-			return at
+		if at >= 0 {
+			last = len(text) - len(rest) + at
 		}
-		comment := bytes.LastIndex(text[:at], []byte("<!--"))
-		if comment < 0 || bytes.Contains(text[comment:at], []byte("-->")) {
-			return at
+		end := ">" // of a DOCTYPE
+		if bytes.HasPrefix(literal, []byte("--")) {
+			end = "-->"
+		} else if bytes.HasPrefix(literal, []byte("[CDATA[")) {
+			end = "]]>"
 		}
-		text = text[:comment]
+		_, rest, _ = bytes.Cut(literal, []byte(end))
 	}
+	return last
 }
