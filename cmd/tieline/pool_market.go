@@ -43,7 +43,7 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	}
 	// The comment on Contingencies in grid.Market says what N-1 gains, why it is off and when to turn it on.
 	f.StringVar((*string)(&m.contingencies), "contingencies", "", "the `branches` whose loss a dispatch must survive: all, none, or numbers or names such as 12,31 (a new pool: none)")
-	f.StringArrayVar(&m.named, "named-contingencies", nil, "guard against the losses of several branches or of generators in this `file`: a JSON list, or a RAW case for its three-winding transformers; may be repeated, or be none")
+	f.StringArrayVar(&m.named, "named-contingencies", nil, "guard against the losses of several branches or of generators in this `file`: a JSON list, or a RAW or CGMES case for its three-winding transformers; may be repeated, or be none")
 	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
 	f.StringVar(&m.reserves, "reserves", "", "clear the reserve products and zones in this JSON `file`, or none")
 	// Hard limits gain a pool that never saves a shortage or an overload, which was not measured. They are off because

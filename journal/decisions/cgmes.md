@@ -39,7 +39,7 @@ Three digits within a block for each pair of regions were weighed, and dropped: 
 
 The mRID is in each name, so every place that takes a name takes an mRID with no further code. The price is that names are cut to 25 bytes.
 
-A bus of a node-breaker model takes the mRID of one node, chosen by what switching does not change: a busbar, then the count of terminals.
+A bus of a node-breaker model takes the mRID of one node, chosen by what switching does not change: a busbar, then having been a bus in the last model, then the count of terminals.
 `TopologicalNode`s were not used there, since some exports have no TP, and nothing binds an exporter to keep their mRIDs.
 
 ## What is left out
@@ -61,9 +61,9 @@ impedances, ratios and shifts, and each bus's balance was taken with our loads. 
 | MiniGrid: bus-branch and node-breaker | 15 each | 0 | |
 | SimBench EHV, with its converters held | 571 | 0 | |
 | ReliCapGrid's Espheim | 128 | 0 | |
-| RealGrid | 6,250 | 44 | 16 MW, at a tabular changer whose ratio the check left at the wrong end. 13 MW at one more bus was not traced |
+| RealGrid | 6,250 | 44 | 16 MW, at a tabular changer whose ratio the check left at the wrong end. 13 MW at one more bus is rounding in SV, over very short lines |
 | ReliCapGrid's Svedala | 119 | 6 | 8 MW; its conductance is 34 MW |
-| MicroGrid, 2.4.15 and 3.0 | 9 to 16 | most | 13 MW; its conductance is 21 to 56 MW. An older 3.0 export is 73 MW off across its asymmetrical shifter, which was not traced; a newer one with the same figures is not |
+| MicroGrid, 2.4.15 and 3.0 | 9 to 16 | most | 13 MW; its conductance is 21 to 56 MW. An older 3.0 export is 73 MW off across its asymmetrical shifter, since [its SV is for another winding angle](../reviews/attack-cgmes.md) |
 
 Two models from pandapower count phase clocks in their SV, and differ only across those transformers. A 2020 export of Svedala has nearly all its equipment out of service, and now gets a warning.
 FullGrid has steps that its ratio tables lack, so those now fall back on `stepVoltageIncrement`, with a warning. It is still refused, for a step that a phase table lacks.

@@ -18,9 +18,13 @@ func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContinge
 	if slices.Equal(paths, []string{"none"}) {
 		return nil, nil
 	}
+	model := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !cgmes.IsModel(path) })
 	for _, path := range paths {
+		if slices.Contains(model, path) && path != model[0] {
+			continue
+		}
 		if !strings.EqualFold(filepath.Ext(path), ".json") {
-			c, err := readTransformers(path, names)
+			c, err := readTransformers(path, model, names)
 			if err != nil {
 				return nil, err
 			}
@@ -43,8 +47,8 @@ func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContinge
 	return list, nil
 }
 
-// readTransformers reads a case for its three-winding transformers.
-func readTransformers(path string, names *grid.Directory) (*grid.Case, error) {
+// readTransformers reads a case for its three-winding transformers. All of CGMES's paths are one model, since a boundary set comes apart.
+func readTransformers(path string, model []string, names *grid.Directory) (*grid.Case, error) {
 	if !cgmes.IsModel(path) {
 		text, err := plaintext.ReadFile(path)
 		if err != nil {
@@ -52,7 +56,7 @@ func readTransformers(path string, names *grid.Directory) (*grid.Case, error) {
 		}
 		return casefile.Parse(path, text, casefile.RawOptions{Ignored: casefile.UnmodelledTables})
 	}
-	c, err := cgmes.Read([]string{path}, cgmes.Options{Ignored: casefile.UnmodelledTables})
+	c, err := cgmes.Read(model, cgmes.Options{Ignored: casefile.UnmodelledTables})
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +64,7 @@ func readTransformers(path string, names *grid.Directory) (*grid.Case, error) {
 		for i, id := range t.Branches {
 			t.Branches[i], err = names.Branch.Find(c.MRIDs.Branches.Of(id))
 			if err != nil {
-				return nil, fmt.Errorf("%s: %s: %w", path, t.Name, err)
+				return nil, fmt.Errorf("%s: %s: %w: if its windings were renamed, list them in a JSON file", path, t.Name, err)
 			}
 		}
 		slices.Sort(t.Branches)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A node is a ConnectivityNode, or a TopologicalNode that has none, as one region has it.
@@ -15,6 +17,7 @@ type node struct {
 	busbar    *object
 	terminals int
 	hasSwitch bool
+	wasBus    bool  // the last model had a bus of its mRID
 	parent    *node // nil at the head of a section
 
 	ends  int // the terminals of branches, loads and units
@@ -59,7 +62,7 @@ func (b *builder) listNodes() {
 		*object
 		region int
 	}
-	nodes, within := map[key]*node{}, b.nodesWithin()
+	nodes, within, wasBus := map[key]*node{}, b.nodesWithin(), b.lastBuses()
 	for _, e := range b.equipment {
 		for _, t := range e.terminals {
 			k := key{b.nodeOf(e, t, within), e.region}
@@ -67,7 +70,7 @@ func (b *builder) listNodes() {
 				return
 			}
 			if nodes[k] == nil {
-				nodes[k] = &node{object: k.object, region: k.region}
+				nodes[k] = &node{object: k.object, region: k.region, wasBus: wasBus[k.mrid]}
 				b.nodes = append(b.nodes, nodes[k])
 			}
 			t.node = nodes[k]
@@ -81,6 +84,16 @@ func (b *builder) listNodes() {
 	slices.SortFunc(b.nodes, func(x, y *node) int {
 		return cmp.Or(byMRID(x.object, y.object), byID(x.object, y.object), x.region-y.region)
 	})
+}
+
+func (b *builder) lastBuses() map[string]bool {
+	mrids := map[string]bool{}
+	if b.Last != nil {
+		for _, at := range b.Last.Buses {
+			mrids[b.Last.Register.Entry(grid.BusKind, at.ID).MRID] = true
+		}
+	}
+	return mrids
 }
 
 // nodesWithin has one ConnectivityNode of each TopologicalNode that has any. So an operator
@@ -148,6 +161,9 @@ func (b *builder) isClosed(e *equipment) bool {
 func (n *node) leads(other *node) bool {
 	if (n.busbar == nil) != (other.busbar == nil) {
 		return n.busbar != nil
+	}
+	if n.wasBus != other.wasBus { // or a new bay on the other bar would retire the bus, with its inputs
+		return n.wasBus
 	}
 	return cmp.Or(other.terminals-n.terminals, byMRID(n.object, other.object)) < 0
 }

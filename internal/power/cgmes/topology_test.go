@@ -112,3 +112,19 @@ func TestWhatIsCutOffTakesNoPart(t *testing.T) {
 	r.remarks("left out: ConformLoad “V”")
 	r.remarks("SeriesCompensator “bypassed”")
 }
+
+func TestABusKeepsItsKeyWhenItsOtherBarGetsMoreBays(t *testing.T) {
+	m := small(cgmestest.Version3)
+	m.Nodes(400, "B2")
+	m.Busbar("main", "B")
+	m.Busbar("reserve", "B2")
+	m.Switch("coupler", "B", "B2")
+	last := read(t, m)
+	for _, name := range []string{"D1", "D2", "D3", "D4"} {
+		m.Load(name, "B2", 1)
+	}
+	next := readFiles(t, cgmes.Options{Last: last.regions()[0]}, m.Files())
+	if was, is := last.bus("B"), next.bus("B"); is.ID != was.ID || is.LoadMW != was.LoadMW+4 {
+		t.Errorf("the bus was %+v, and is %+v", was, is)
+	}
+}
