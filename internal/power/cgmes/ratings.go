@@ -44,6 +44,9 @@ func (b *builder) readRatings() {
 		for _, o := range b.childrenBy(limitSet, set) {
 			switch e := holders[holder]; {
 			case o.class != "CurrentLimit" && o.class != "ApparentPowerLimit" && o.class != "ActivePowerLimit":
+				if o.has(limitValue) || o.has(limitNormalValue) {
+					b.fail(o, "it has a limit's value, but its class does not say in which unit")
+				}
 			case e == nil:
 				b.remark("these limits are on no branch, and are left out", o)
 			case terminals[holder] != nil:

@@ -98,6 +98,12 @@ func TestFilesThatAreCutIntoPiecesGiveTheCleanResultInAnyForm(t *testing.T) {
 	}
 }
 
+func TestALimitWithNoClassIsNotDropped(t *testing.T) {
+	m := small(cgmestest.Version3)
+	m.Limit("rating", "CurrentLimit", "L-1", "patl", 1000)
+	refused(t, cgmes.Options{}, replace(eq, "CurrentLimit>", "Description>")(replace(eq, "CurrentLimit ", "Description ")(m.Files())), "rating", "in which unit")
+}
+
 // firstOf returns the identifier of a model's first object of a class.
 func firstOf(class string, m *model) string {
 	return regexp.MustCompile(`<cim:` + class + ` rdf:ID="_([^"]*)`).FindStringSubmatch(m.Files()[m.Name+"_EQ.xml"])[1]
