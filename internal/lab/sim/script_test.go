@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,10 +60,12 @@ func TestEveryKindOfMessageIsShownInAListedScript(t *testing.T) {
 			t.Errorf("testdata/README.md does not list %s", path)
 		}
 	}
+	// No simulated pool has dispatched under a past format, and no script's equivalents or lines are large enough to go by differences.
+	tooRare := []string{"PastStandIn", "Switching", "Rewiring"}
+	// No state machine sends these. A node wraps the messages of an outlook or a rerun, calls for a rerun, and fetches revisions.
+	ofNodes := []string{"Advisory", "Rerunning", "Summons", "GetRevisions", "Revisions"}
 	for _, name := range message.Names() {
-		// No simulated pool has dispatched under a past format, and no script's equivalents or lines are large enough to go by differences.
-		// No state machine sends an Advisory: a node puts an outlook's messages in those.
-		if name == "Advisory" || name == "PastStandIn" || name == "Switching" || name == "Rewiring" {
+		if slices.Contains(tooRare, name) || slices.Contains(ofNodes, name) {
 			continue
 		}
 		if !regexp.MustCompile(`(?m)^(agent|replica).* -> .* ` + name + `\b`).MatchString(all) {
