@@ -37,8 +37,8 @@ func Wrap(m Message, after uint64, correction pool.Hash) []byte {
 // Unwrap returns the frame inside an Advisory's or a Rerunning's, if its run follows an interval. It has yet to be checked.
 func Unwrap(frame []byte, after uint64) (inside []byte, ok bool) {
 	encoded := frame[1:]
-	if correction, ofRerun := RerunOf(frame); ofRerun {
-		encoded = encoded[len(correction):]
+	if _, ofRerun := RerunOf(frame); ofRerun {
+		encoded = encoded[len(pool.Hash{}):]
 	}
 	var a Advisory
 	err := wire.DecodeWithin(encoded, &a, 2*len(frame))
