@@ -77,3 +77,7 @@ The first table had a deadline of 169 s at 70,000 buses, and cut its site after 
 
 **Checks.** Every interval was saved, and only a lost site's regions were absent. `judge-large` passes all five intervals of `worst` in both runs. The other pools were not judged.
 It failed the first run's last two until six switchings inside lost regions were taken out of its copy of the workload: no pool can know of those, and `WORKLOADS.md` has none. The second run's workload was played without its nine.
+
+## The third run's question
+
+Audits, cold copies and third rounds have since been cut on one machine. Does that hold on real lines, and what is now first on each critical path?
