@@ -33,6 +33,7 @@ Only read, beside their tests: the signs and ends of phase shifters, three windi
 
 ## Left as it is
 
-- When a new model parts a bus, an input for its load stays whole at the old part, and the new part has SSH's load too. `recut` lists the change, and the manual now says to give the loads again.
+- When a new model parts a bus, an input for its load stays whole at the old part. We took the new part's figure in the file for a load that is counted twice, but that is not bid:
+  `TestTheNewPartOfABusIsNotBidALoadThatItsFeedStillCounts`.
 - `--named-contingencies` finds a model's windings by the mRIDs in their names. If those were renamed it fails, and now says to list them.
 - SIGTERM did not stop `pool cut` while it read.
