@@ -3,6 +3,7 @@ package revisions
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -240,6 +241,28 @@ func TestAListOfSeveralPagesIsComparedToItsEnd(t *testing.T) {
 		time.Sleep(settle)
 		must(behind.Get(v.Key(c.p.Pool)))
 	})
+}
+
+// A peer that becomes complete between two pages may have gained a revision that belongs on the first.
+func TestAPeerVouchesForAListOnlyIfItDoesOnEveryPage(t *testing.T) {
+	for _, onFirstPage := range []bool{false, true} {
+		fakeclock.Run(t, fmt.Sprint(onFirstPage), func(t *testing.T) {
+			c, d := &trio{t: t, p: pooltest.NewSaved()}, disktest.New()
+			var keys []Key
+			for i := range uint64(limits.RevisionsListed + 1) {
+				keys = append(keys, Key{After: 1 + i})
+				must(d.Create(nameOf(keys[i])))
+			}
+			c.liar = func(q *message.GetRevisions) *message.Revisions {
+				return &message.Revisions{Keys: KeysAfter(keys, q.Key), Complete: onFirstPage || q.Key != Key{}}
+			}
+			k, _ := c.start(1, d)
+			time.Sleep(settle)
+			if got := k.count(func(p *peer) bool { return p.heard && p.vouched == onFirstPage }); got != 1 {
+				t.Error("the peer is not heard, or only its last page counts")
+			}
+		})
+	}
 }
 
 func TestABackupKeepsWhatItHasAndSaysWhatItLacks(t *testing.T) {

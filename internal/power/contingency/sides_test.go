@@ -120,6 +120,33 @@ func TestAReaderTakesNoFoldedEntryThatOverloadsIt(t *testing.T) {
 	}
 }
 
+func TestASecureDispatchPassesAnAuditOfFoldedOutages(t *testing.T) {
+	t.Parallel()
+	g, c := newLattice(0), new(contingency.Screener)
+	g.sided = true
+	s, _, briefs := g.briefed(t, c, 100) // enough for every outage
+	folded := 0
+	for i, b := range briefs {
+		standing := s.standing(c, i)
+		standing.Elsewhere = true
+		a, err := c.Skeleton().Patch(i, &s.views[i], g.under).Open(standing, pooltest.Copy(b))
+		if err == nil {
+			err = a.Check(1)
+		}
+		if err != nil {
+			t.Errorf("region %d: %v", i+1, err)
+		}
+		for _, e := range b.Excerpts {
+			if slices.ContainsFunc(e.Outages, func(o contingency.Outage) bool { return o.Folded }) {
+				folded++
+			}
+		}
+	}
+	if folded == 0 {
+		t.Error("no outage is folded")
+	}
+}
+
 func TestAFoldedEntryIsWhatItsRegionHasListed(t *testing.T) {
 	t.Parallel()
 	g, c := newLattice(0), new(contingency.Screener)
