@@ -37,7 +37,7 @@ Its `upgrade-with-plans` upgrades party by party, which format 5 does not allow,
 | 11 | Their subject is gone. |
 | `year-of-rows-stalls-the-agent` | It fails, as R10 says. The start took 21 s. |
 
-[Eleven are restated](twenty-five/scripts.patch): three for the switch to format 5, two with `--ramp-minutes`, and six with `pool recut`. One of those now looks for a link under its permanent number. The patch has had no second reader.
+[Eleven are restated](twenty-five/scripts.patch): three for the switch to format 5, two with `--ramp-minutes`, and six with `pool recut`. One of those now finds its link by its ends, as [a second reader](changed-tests-corrections-and-folds.md) asked.
 
 The subject of each of these is gone, as a rule with `takeover`. Its test has the same hazard for a copy of a folder, or for a standby that runs.
 
