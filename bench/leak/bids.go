@@ -23,7 +23,7 @@ func (a *attacker) readBids(round int, report *model.Report) {
 		}
 	}
 	for _, block := range report.Bids.Aggregates {
-		if math.Abs(block.Price) == interior.CheapOffer { // that cell is too wide to improve any guess
+		if math.Abs(block.Price) == interior.CheapOffer { // a guess within that cell is luck: see S11
 			continue
 		}
 		for _, gen := range a.owners(block, footprints) {

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/offline/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -47,10 +48,34 @@ func TestTheDefaultWindowShowsUnderATenthOfIdleOffers(t *testing.T) {
 	}
 }
 
+// This is S11. The attack guesses $0 for each offer that the reports show to be cheap.
 func TestGuessingZeroFindsUnderATenthOfIdleOffers(t *testing.T) {
+	if openbug.Expect(t, `the attack guesses \d+ of \d+ offers`) {
+		return
+	}
+	found, held := 0, 0
+	for _, transcripts := range smallPool(t, 10, pool.Settings{}.Optimiser()) {
+		for gen, g := range attack(transcripts, false) {
+			if g.source == fromBlock && math.Abs(g.price) < interior.CheapOffer {
+				g.price = 0
+			}
+			if neverMarginal(transcripts, gen) {
+				held++
+				if right(transcripts, gen, g) {
+					found++
+				}
+			}
+		}
+	}
+	if 10*found >= held {
+		t.Errorf("the attack guesses %d of %d offers", found, held)
+	}
+}
+
+func TestNoReportTellsAnOfferOfZeroFromOtherCheapOnes(t *testing.T) {
 	found := measure(smallPool(t, 10, pool.Settings{}.Optimiser()))
 	if 10*found.WithZero >= found.Held {
-		t.Errorf("the attack guesses %d of %d offers", found.WithZero, found.Held)
+		t.Errorf("narrow cells give away %d of %d offers", found.WithZero, found.Held)
 	}
 	if found.Free == 0 || found.FreeTold > 0 {
 		t.Errorf("the reports tell %d of %d offers of $0 from other cheap ones", found.FreeTold, found.Free)

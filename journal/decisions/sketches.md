@@ -109,6 +109,8 @@ The width was chosen on those five. On four other grids, `pinned` fell from 114 
 an aggregate has a cell of $1, as it always did. `free_told` asks the real question: could the reports tell such an offer from one of -$5 and from one of $5? That was so of all 1,469 on the five grids, and is now so of 409.
 Those are all on `goc10000-400`, where we take the cause to be prices near $0.
 
+The attack passes over the wide cell, so the table's later rows leave out what a guess there finds. [A second reader](../reviews/changed-tests-corrections-and-folds.md#s11) therefore kept S11 open.
+
 ## What lost
 
 | option | why |
