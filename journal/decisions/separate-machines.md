@@ -7,10 +7,44 @@ On one machine the parties share 32 cores, and the row `site` has never had a qu
 1. Where does the time go when a site is lost, and while it is away, with real TCP on capped lines and eight cores for each replica?
 2. Is every interval of `worst` saved within 30 s, with a site lost in its storm?
 3. After the changes that the answers suggest, does the pool meet the seconds of issue 68?
+4. Audits, cold copies and third rounds were then cut on one machine. Does that hold on real lines, and what is now first on each critical path?
 
-The first two take 27 machines of 8 cores and a client for about twelve minutes. The third repeats the set-up of [the first table](time-at-full-size.md).
+The first two take 27 machines of 8 cores and a client for about twelve minutes. The others repeat the set-up of [the first table](time-at-full-size.md).
 
-## The answers
+## The third run
+
+**The bytes fell, but most of the seconds did not, and `worst` took 39 s from cold.** Three of issue 68's eleven limits are met.
+The host was much busier than in the second run, so the two sets of seconds do not compare the programs. Their bytes do, but for `worst`, whose seed differs.
+
+| seconds | second run | `8c976b59` | limit | withheld from the leader, % |
+| --- | --- | --- | --- | --- |
+| 9,000 buses, 400 agents: typical; slowest 1% | 1.12; 1.62 to 1.75 | **1.44**; **2.16 to 2.32** | 0.9; 1.4 | 58 |
+| 70,000 in 400: warm; cold; site lost; away | 2.5; 7.1; 14.7; 7.0 | **3.8**; **9.8**; **15.9**; 5.3 | 2.2; 9; 14; 5.5 | 35; 59; 38; 32 |
+| 70,000 in 40: the same | 3.3; 13.4; 14.7; 4.2 | **3.03**; 8.3; **21.4**; 4.7 | 3; 11; 15; 6 | 5; 4; 24; 5 |
+| 150 rounds | 40.5 | **41.5** | 28 | not read |
+| `worst`: cold; calm; site lost in the storm; away | 19.4; 6.3; 29.8; 24.0 | **38.7**; 9.2; 22.6; 16.2 | 30 | 4; 6; 15; 10 |
+| `worst`, the seed 926417 that had been refused: cold; calm | | **30.9**; 9.3 | 30 | 2 |
+
+| MB that the leader sent | second run | third |
+| --- | --- | --- |
+| 70,000 in 400: cold; site lost; away | 19; 74; 41 | 10; 61; 34 |
+| 70,000 in 40: the same | 18; 58; 7.8 | 8.9; 31; 8.4 |
+| `worst`: the same | 62; 172; 64 | 24; 60; 34 |
+
+[The tables](separate-machines/third-run.md) have the limits, phases, tails and each machine's withheld share. Intervals take 1.5 to 2.8 times the hardware's limit, and one takes 4.0.
+
+- **One slow machine now sets the time of a pool with a huge region.** In `worst`'s cold interval, the machine of that region had 72% withheld. Agents took 14 s of the critical path, against 1.7 in the second run.
+  The honest leader used up its share waiting, and was deposed. Nothing repeats or spreads one region's work, since only its operator has the data.
+- The same holds for the 21.4 s of the lost site at 70,000 in 40. Agents took 6.1 s, and the last to seal was on a machine with 67% withheld. Solves took 7.8 s, for fewer processor seconds than before.
+- That region also sent 6 MB of heartbeats and vault writes in its cold interval, on 10 Mbit/s, beside 4 MB of reports. We did not find why.
+- **With the audits cut, the leader's solves are the largest part of each lost site:** 6.5 to 8 s, against a floor of 2.5 to 5.4 for the same solves on eight cores.
+- Three times a witness took a live leader for silent, and so gave it up by itself. That remains after the cure of a long step.
+
+It took 41 machines and 113 core-hours. The method is as below, with these differences. The 9,000 buses ran out of time after 270 intervals, and their tables are of 3 to 40.
+The 150 rounds had one timed interval. `worst` had the new seed 390571, without its 15 switchings inside lost regions.
+Every interval was saved, with no central solve, and only a lost site's regions were absent. None had been judged when this was written.
+
+## The second run
 
 **Three of issue 68's eleven limits are met, and `worst` is saved within 30 s by only 0.2 s.** A lost site costs audits on the replicas' lines first, and the leader's solves second. Neither was cut by much between the two runs.
 
@@ -77,7 +111,3 @@ The first table had a deadline of 169 s at 70,000 buses, and cut its site after 
 
 **Checks.** Every interval was saved, and only a lost site's regions were absent. `judge-large` passes all five intervals of `worst` in both runs. The other pools were not judged.
 It failed the first run's last two until six switchings inside lost regions were taken out of its copy of the workload: no pool can know of those, and `WORKLOADS.md` has none. The second run's workload was played without its nine.
-
-## The third run's question
-
-Audits, cold copies and third rounds have since been cut on one machine. Does that hold on real lines, and what is now first on each critical path?
