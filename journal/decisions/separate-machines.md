@@ -38,7 +38,7 @@ The host was much busier than in the second run, so the two sets of seconds do n
 - The same holds for the 21.4 s of the lost site at 70,000 in 40. Agents took 6.1 s, and the last to seal was on a machine with 67% withheld. Solves took 7.8 s, for fewer processor seconds than before.
 - That region also sent 6 MB of heartbeats and vault writes in its cold interval, on 10 Mbit/s, beside 4 MB of reports. We did not find why.
 - **With the audits cut, the leader's solves are the largest part of each lost site:** 6.5 to 8 s, against a floor of 2.5 to 5.4 for the same solves on eight cores.
-- Three times a witness took a live leader for silent, and so gave it up by itself. That remains after the cure of a long step.
+- Twice a witness took a live leader for silent, and so gave it up by itself. That remains after the cure of a long step.
 
 It took 41 machines and 113 core-hours. The method is as below, with these differences. The 9,000 buses ran out of time after 270 intervals, and their tables are of 3 to 40.
 The 150 rounds had one timed interval. `worst` had the new seed 390571, without its 15 switchings inside lost regions.
