@@ -2,7 +2,7 @@
 
 At `e9d505af` four of the [hard days](../../docs/performance.md) ended in central solves. The solver was changed to cure that, and was tried in one process, by `internal/lab/scale`.
 Here real processes play `e9d505af` (old) and `fa79b2ae` (new). **Three of the four no longer disclose their data. `congestion` is not, and `forty` had an interval refused.** No row meets all its limits.
-[A second timing](#a-second-timing) and [a third](#a-third-timing) have later figures.
+[A second timing](#a-second-timing), [a third](#a-third-timing) and [a fourth](#a-fourth-timing) have later figures.
 
 ## Method
 
@@ -332,3 +332,55 @@ One traced drill of `1f6576cc`, on that seed's first interval, was refused too. 
 Copies were 89% of the 114 MB that the last leader sent, and one agent took in 27 MB of them. On other seeds the largest cold copy was 3.5 to 4.6 MB, and four fifths of such a copy were the terms of the huge region's lines, in its docket.
 We did not take this copy apart, nor find why the first leader seemed silent. So there are three things to cure: the size of a cold copy, a new leader's sending it all again, and that silence.
 [sides.md](sides.md) does that.
+
+## A fourth timing
+
+Old is `a71e1d42` and new is `8c976b59`. **Three rows of ten meet all their limits: `narrow`, `breakers` and `cascade`. On `worst` only the cold interval is clearly quicker, and the first calm one is slower.**
+Both programs saved every interval, with no central solve, no leader deposed, and nobody named or left out. So this seed does not test the cure of [the refusal](#why-the-cold-interval-was-refused). [sides.md](sides.md) plays the seed that had it.
+
+The seed, 468213, was new. The command and the kind of machine are as above, and a wrapper kept what the drill prints, for the warm-up. All runs had one machine.
+The two programs took turns on `worst` and `forty`. The new one played eight more rows once each. **The answers were not judged.** `site` and `forty-site` were not played: [separate machines](separate-machines.md) lost a site instead.
+
+Seconds, as the median and range of three runs. Misses of the new program are in bold.
+
+| row | | old | new | limit | against the old range |
+| --- | --- | --- | --- | --- | --- |
+| `worst` | cold | 23.88 (23.45-25.54) | 17.41 (16.79-17.59) | 20 | 27% quicker |
+| | calm | 6.94 (6.79-7.04) | **6.95** (6.89-7.26) | 5 | within it |
+| | slowest hard | 15.99 (15.28-16.16) | **15.50** (14.90-15.89) | 15 | within it |
+| `forty` | cold | 10.96 (10.84-10.97) | 8.56 (8.42-9.02) | 9 | 22% quicker |
+| | calm | 2.16 (2.13-2.22) | 1.82 (1.74-1.85) | 2.5 | 16% quicker |
+| | slowest hard | 6.21 (6.10-6.24) | **5.77** (5.76-5.77) | 3.5 | 7% quicker |
+
+Every run follows, each row's in the order played. "Calm" is the mean of intervals 2 and 3, and is what the limit holds. The drill prints no warm-up of under a second.
+
+| row | program | withheld | warm-up: s, MB | 1, cold | 2 | 3 | calm | 4 | 5 | 6 | limits | rounds | MB in each |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `worst` | old | 0% | 4.7, 31 | 25.54 | 7.75 | 6.14 | 6.94 | 16.16 | 16.06 | 16.05 | 20 / 5 / 15 | 7 2 2 5 4 4 | 141 39 38 107 100 100 |
+| `worst` | new | 0% | 4.0, 46 | 16.79 | 8.34 | 5.43 | **6.89** | 14.43 | 14.42 | 14.90 | | 7 3 2 5 4 4 | 92 54 38 81 71 72 |
+| `worst` | old | 0% | 4.1, 31 | 23.45 | 7.55 | 6.03 | 6.79 | 15.13 | 15.04 | 15.28 | | 7 2 2 5 4 4 | 138 38 38 107 98 101 |
+| `worst` | new | 0% | 3.8, 42 | 17.59 | 8.81 | 5.71 | **7.26** | **15.89** | **15.63** | **15.17** | | 7 3 2 5 4 4 | 97 54 39 80 71 71 |
+| `worst` | old | 1% | 3.3, 31 | 23.88 | 7.68 | 6.40 | 7.04 | 15.80 | 15.99 | 15.79 | | 7 2 2 5 4 4 | 138 38 38 107 98 100 |
+| `worst` | new | 0% | 3.8, 42 | 17.41 | 8.51 | 5.40 | **6.95** | **15.50** | 14.84 | 14.24 | | 7 3 2 5 4 4 | 97 55 38 80 70 72 |
+| `forty` | old | 0% | 2.1, 28 | 10.84 | 2.25 | 2.07 | 2.16 | 4.63 | 6.10 | 5.42 | 9 / 2.5 / 3.5 | 7 3 3 3 4 4 | 69 31 25 41 54 53 |
+| `forty` | new | 0% | 2.5, 33 | 8.42 | 1.74 | 1.74 | 1.74 | **4.57** | **5.77** | **5.08** | | 7 2 2 3 4 4 | 56 21 20 34 46 46 |
+| `forty` | old | 0% | 1.9, 28 | 10.97 | 2.35 | 2.10 | 2.22 | 4.64 | 6.21 | 5.49 | | 7 3 3 3 4 4 | 69 31 25 41 53 53 |
+| `forty` | new | 0% | 2.0, 33 | **9.02** | 1.87 | 1.77 | 1.82 | **4.83** | **5.77** | **5.22** | | 7 2 2 3 4 4 | 57 21 20 34 45 46 |
+| `forty` | old | 0% | 2.1, 28 | 10.96 | 2.22 | 2.04 | 2.13 | 4.36 | 6.24 | 5.48 | | 7 3 3 3 4 4 | 70 31 25 41 53 54 |
+| `forty` | new | 0% | 1.8, 33 | 8.56 | 1.92 | 1.79 | 1.85 | **4.44** | **5.76** | **5.34** | | 7 2 2 3 4 4 | 57 21 20 34 46 45 |
+| `brief` | new | 1% | | 1.55 | 0.89 | 0.69 | **0.79** | 0.97 | **1.02** | 0.84 | 2 / 0.6 / 1 | 6 3 2 3 3 2 | 23 16 15 16 17 15 |
+| `narrow` | new | 0% | | 3.11 | 1.36 | 0.99 | 1.18 | 1.39 | 1.47 | 1.88 | 5 / 1.2 / 2 | 7 3 2 3 3 4 | 10 5 4 5 5 7 |
+| `switching` | new | 1% | 6.6, 240 | 5.16 | 1.63 | 1.81 | 1.72 | **4.11** | **4.22** | **3.63** | 7.5 / 2 / 3 | 6 2 2 4 5 3 | 76 39 38 66 75 58 |
+| `breakers` | new | 0% | 5.5, 190 | 2.96 | 1.15 | 1.12 | 1.13 | 2.02 | 2.04 | 1.67 | 6 / 2 / 3 | 6 2 2 3 3 2 | 52 28 28 40 41 30 |
+| `shortage` | new | 0% | 6.0, 241 | 7.81 | 4.06 | 3.25 | **3.65** | 7.00 | 6.44 | 5.74 | 10 / 3.5 / 8 | 7 3 2 4 3 3 | 132 98 67 130 134 130 |
+| `congestion` | new | 0% | 6.8, 239 | 5.18 | 1.65 | 1.64 | 1.65 | **12.25** | 4.47 | **8.21** | 7.5 / 2 / 8 | 6 2 2 6 2 3 | 76 39 38 109 56 65 |
+| `cascade` | new | 0% | 6.1, 239 | 5.03 | 1.58 | 1.64 | 1.61 | 8.02 | 8.60 | 11.23 | 7.5 / 2 / 15 | 6 2 2 6 6 6 | 77 41 38 118 121 129 |
+| `lists` | new | 0% | 7.8, 294 | 8.52 | 3.53 | 3.96 | **3.74** | **6.42** | **6.81** | 5.70 | 15 / 3.5 / 6 | 7 3 3 3 4 3 | 124 65 73 75 89 79 |
+
+- **Interval 2 of `worst` has lost:** three rounds and 8.3 to 8.8 s, against two and 7.6 to 7.8, in every run. Interval 3 gains about as much, so their mean is unchanged. We did not trace the third round.
+- The hard intervals of `worst` move about a quarter fewer bytes, but the slowest is within the old program's spread. So is interval 4 of `forty`.
+- Both cold gains lie outside the old spread, with the same seven rounds. The warm-up is no longer for them, though it moves 5 to 15 MB more.
+- `forty` meets its cold limit in two runs of three, and `worst` its hard limit in one. `narrow` meets its calm limit by 0.02 s, in its one run.
+- **The warm-up at 70,000 buses in 400 regions is longer than at the third timing:** 6.0 to 7.8 s and 239 to 294 MB, against 5.1 to 5.9 and 210.
+  Calm intervals of `switching`, `congestion` and `cascade` are back to two rounds, and take 1.6 to 1.7 s against 2.3 to 2.4.
+  The seeds differ and the old program did not play these rows, so neither is a fair comparison.
