@@ -76,3 +76,9 @@ R41 was closed, but that interval is still refused on slow cores, which R13 now 
 
 `contingency/lists_test.go` has grown from 498 to 508 lines. `examples/python/verify.py` stays at 954. No other file that changed has over 500.
 The 30 first of the 62 pairs that `duplicates` finds are, by their places, imports, tables and the outlines of commands.
+
+## Later
+
+`bf617d0c` excuses four new kinds of message from the test that a script shows each kind. Another reader checked that: only a node sends them, and every older kind is still required.
+
+`go test -race ./internal/node`, as one process on crowded cores, died once with `ThreadSanitizer: CHECK failed`, and reported no race. It looks like Go's issue 78156, of `synctest` under the race detector. We did not reproduce it.
