@@ -97,6 +97,13 @@ Its truth knows equipment by hidden identity, and each bid must equal the true r
     go test ./internal/node/inputs -run YearOf -years 2000 -first-year 1000 -timeout 0
 
 Once the matcher was mended it passed 2,000 new seeds. Five of its first 80 seeds found that the two ends of a tie could get different numbers from the matcher. With the cap, `inputs_from`, the new bus's rule or the wait for what is taken over each removed, two to four of its four usual seeds fail.
+
+**A second 2,000, from 740000, had three failures** at `a71e1d42`. They took six processor hours, and were not all played again.
+
+- In 741480 and 741103 a bus changed hands with two units, and the shuffle had put each in the row of the other's number. The matcher took rows that fitted so well for proof, and swapped them. That guess is deleted: it now asks, unless it has `--same-rows`.
+- In 741546 an offer of 184 MW ran a unit of 168. The store notes a rating as its file comes into force, and this agent was down for the whole life of the file that added the unit. That is W41.
+  A cure must note, with an offer, the rating of the file that it was made for.
+
 The older random test keeps the faults of the vault, with a model that is now this one rule. [The deleted tests](inputs-by-permanent-numbers/deleted-tests.md) are listed with what replaces them.
 
 ## Limits

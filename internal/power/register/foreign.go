@@ -75,11 +75,10 @@ func (m *matching) adopt(t *table) {
 		}
 		byName, byPlace := only(named[row.key], samePlace), only(placed[row.place()], isOpen)
 		byRow := only(theirs, func(p *piece) bool { return p.id == row.inCase && samePlace(p) })
-		inTheirRows := slices.EqualFunc(placed[row.place()], here[row.place()], func(p, r *piece) bool { return p.id == r.inCase })
 		switch {
 		case len(byName) == 1:
 			taken(row, byName[0])
-		case len(byRow) == 1 && (inTheirRows || m.SameRows):
+		case len(byRow) == 1 && m.SameRows:
 			taken(row, byRow[0])
 		case len(byPlace) == 1 && len(here[row.place()]) == 1:
 			taken(row, byPlace[0])
