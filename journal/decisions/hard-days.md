@@ -384,3 +384,17 @@ Every run follows, each row's in the order played. "Calm" is the mean of interva
 - **The warm-up at 70,000 buses in 400 regions is longer than at the third timing:** 6.0 to 7.8 s and 239 to 294 MB, against 5.1 to 5.9 and 210.
   Calm intervals of `switching`, `congestion` and `cascade` are back to two rounds, and take 1.6 to 1.7 s against 2.3 to 2.4.
   The seeds differ and the old program did not play these rows, so neither is a fair comparison.
+
+### The other rows, and a fair comparison
+
+These are of `ef1e31e0`, on the new seed 259147 but for `worst`. None was judged. The two programs took turns on `switching`.
+
+| row | program | cold | calm | slowest hard | away | MB in each | withheld, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `switching` | `a71e1d42` | 5.73, 5.27, 5.66 | **2.41, 2.33, 2.44** | **5.04, 4.39, 4.66** | | 80 56 54 66 60 51 | 9, 2, 8 |
+| | new | 5.35, 5.71, 5.20 | 1.74, 1.84, 1.76 | **4.17, 4.46, 4.12** | | 77 39 39 66 58 51 | 1, 0, 1 |
+| `site` | new | 5.40 | 1.81 | **15.79** | **5.07** | 81 49 49 173 886 83 | 2 |
+| `forty-site` | new | **11.32** | 2.19 | **14.12** | 3.14 | 56 22 21 72 43 23 | 0 |
+| `worst`, seed 926417 | new | **24.60** | **8.10** | **15.70** | | 136 51 51 53 64 77 | 0 |
+
+So the calm gain of `switching` is real, and its bytes fall by 30%. Its cold and hard figures overlap the old ones, which had a busier host. The seed of `worst` that had been refused was saved, with no central solve.
